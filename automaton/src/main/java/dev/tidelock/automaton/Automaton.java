@@ -1,0 +1,33 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Fragment;
+import java.util.List;
+
+/**
+ * The symbolic constraint automaton of some fragments of one region. It holds no state of the connector, and finds
+ * transitions by colouring outwards from the longest-waiting source.
+ *
+ * <p>Ends are numbered through the fragments in order. A cut wire whose other half is not among the fragments carries
+ * no flow and gives no reason. It is deterministic, and used by one thread.
+ */
+public interface Automaton {
+    @SuppressWarnings("DoNotCallSuggester")
+    static Automaton of(List<Fragment> fragments, Ends ends) {
+        throw new UnsupportedOperationException("the search is not written yet");
+    }
+
+    /**
+     * Says that the end may have become ready or certain, or changed its items or content, other than by a step that
+     * {@link #next} returned. All ends of a new automaton count as woken.
+     */
+    void wake(int end);
+
+    /**
+     * Finds an allowed, connected step, or returns false if there is none. The caller makes the step's uses visible
+     * through {@link Ends} before it calls again.
+     */
+    boolean next(Step step);
+
+    /** Why no step uses this end, supposing that it is ready. Empty if one could. */
+    List<Obstacle> explain(int end);
+}

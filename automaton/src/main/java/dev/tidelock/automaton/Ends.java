@@ -1,0 +1,27 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a region's ends, as the automaton reads it. Nothing changes during one call of the automaton. */
+public interface Ends {
+    /** Whether a step may use the end now: a source has an item, a sink has room or drops, a cell is not held. */
+    boolean ready(int end);
+
+    /**
+     * Whether the end's state may serve as a reason to lose an item or pass over a priority. An uncertain end must be
+     * assumed able to give, take or contain anything when asking whether a better step exists.
+     */
+    boolean certain(int end);
+
+    /** Since when a ready source or sink has waited, on a logical clock: the smallest has waited longest. */
+    long since(int end);
+
+    /** The first item of a ready source's {@code choice}-th client, longest waiting first; null past the last. */
+    @Nullable
+    Value item(int end, int choice);
+
+    /** The content of a ready cell; null if it is empty. */
+    @Nullable
+    Value cell(int end);
+}

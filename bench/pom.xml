@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tidelock</groupId>
+    <artifactId>tidelock</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidelock-bench</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-treo</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-verify</artifactId>
+    </dependency>
+  </dependencies>
+</project>

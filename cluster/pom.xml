@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tidelock</groupId>
+    <artifactId>tidelock</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidelock-cluster</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-compiler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-replication</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tidelock</groupId>
+    <artifactId>tidelock</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidelock-compiler</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-automaton</artifactId>
+    </dependency>
+  </dependencies>
+</project>

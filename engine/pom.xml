@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tidelock</groupId>
+    <artifactId>tidelock</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidelock-engine</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-automaton</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

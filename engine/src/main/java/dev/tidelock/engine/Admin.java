@@ -1,0 +1,51 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Deploys to a shard and looks inside it. Each change may be repeated, and calls back once it is saved.
+ *
+ * <p>A connector is changed or removed in stages: {@link #freeze} every part, wait until all are {@link
+ * PartReport#drained}, {@link #export} each, {@link #install} the new parts with those holdings, and {@link #remove}
+ * the old. An undeployed connector stays frozen, since its clients' outcomes and {@code done} marks must outlive it.
+ */
+public interface Admin {
+    /**
+     * Starts a part, unless that deployment is here already.
+     *
+     * @param holdings from the deployment before: give each to the part that has the port, the cell or the buffer's
+     *     reading end of that name. A port's holding that matches no end is kept, and exported again.
+     */
+    void install(Part part, List<Holding> holdings, Runnable saved);
+
+    /** Stops the part from firing and ends its sessions, or lets it run again. Rounds in flight still finish. */
+    void freeze(long deployment, boolean frozen, Runnable saved);
+
+    /** Gives a drained part's contents, or nothing if the deployment is not here. */
+    void export(long deployment, Consumer<List<Holding>> saved);
+
+    /** Drops the buffered items and kept values of a frozen part, and keeps only its clients' marks. */
+    void discard(long deployment, Runnable saved);
+
+    void remove(long deployment, Runnable saved);
+
+    /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */
+    List<PartReport> report();
+
+    /** Lists up to {@code limit} items of a buffer whose reading end is here, oldest first, once they are saved. */
+    void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved);
+
+    /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
+    Explanation why(long deployment, int region, int shard, End.Kind kind, String name);
+
+    /** Tells the listener of each saved step that this shard decides for the deployment, until the result is run. */
+    Runnable trace(long deployment, Consumer<TracedStep> listener);
+
+    /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
+    Map<String, Long> counters();
+}

@@ -1,0 +1,27 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Hears the answers to one {@link Session}. Answers may come in any order of {@code seq}. */
+public interface Caller {
+    /** Outcomes are kept for {@code done < seq < nextSeq}; repeat those operations to read them. */
+    void opened(Operation operation, long nextSeq, long done);
+
+    /** The operation's step is saved. {@code value} is null for a put. */
+    void completed(long seq, long step, boolean negotiated, @Nullable Value value);
+
+    void refused(long seq, String reason);
+
+    void unknown(long seq, String reason);
+
+    /** The request numbered {@code seq} was rejected, and changed nothing. */
+    void rejected(long seq, Problem problem, String message);
+
+    /** The {@code done} at {@code seq} was saved, or was not above an earlier one. */
+    void doneSaved(long seq);
+
+    /** The session has ended: it could not open, a {@code done} was invalid, or its port or client is gone. */
+    void failed(Problem problem, String message);
+}

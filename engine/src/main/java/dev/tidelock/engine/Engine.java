@@ -1,0 +1,32 @@
+package dev.tidelock.engine;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * The leader of a shard for one term. It has no thread, socket, disk, clock or random source. Its host, on one
+ * thread, feeds it a batch of inputs, calls {@link #turn}, performs what that returns, and repeats; with no input it
+ * still calls {@link #turn} by {@link #nextTurnNanos}.
+ *
+ * <p>Every callback runs on that thread, during a turn or inside {@link Turn#onCommit}, and must not call the engine.
+ */
+public interface Engine {
+    /**
+     * Opens a session for a client on a port. The caller hears {@link Caller#opened} or {@link Caller#failed} first,
+     * but requests may follow at once.
+     *
+     * @param resume whether the client has restarted: its other sessions on the port are ended, and {@code opened}
+     *     waits until none of its operations is in doubt
+     */
+    Session open(String connector, String port, String client, boolean resume, Caller caller);
+
+    /** A frame that another shard's engine sent. Frames may be lost, repeated and reordered. */
+    void receive(ByteString frame);
+
+    /** Fires what can fire, and returns what the host must do. */
+    Turn turn(long nowNanos);
+
+    /** When the next turn is due if no input arrives. It may lie in the past. */
+    long nextTurnNanos();
+
+    Admin admin();
+}

@@ -1,0 +1,33 @@
+package dev.tidelock.engine;
+
+import java.util.List;
+
+/**
+ * What an end waits for.
+ *
+ * @param askShard if not -1, a shard that sees more of the region: ask it the same, and keep {@code causes} only if it
+ *     cannot be reached
+ */
+public record Explanation(int askShard, List<Cause> causes) {
+    /**
+     * One thing that is missing. For a full or empty buffer, asking about its other end leads further.
+     *
+     * @param shard where the cause lies
+     * @param name of the port, buffer or cell; for {@code STRUCTURE}, the cause in words
+     */
+    public record Cause(Kind kind, int shard, String name) {}
+
+    /** The kinds of cause. */
+    public enum Kind {
+        NO_PUT,
+        NO_TAKE,
+        BUFFER_FULL,
+        BUFFER_EMPTY,
+        /** The end is held by a step that has not been decided. */
+        IN_DOUBT,
+        /** The end holds as many bytes as it may. */
+        OVER_LIMIT,
+        UNREACHABLE,
+        STRUCTURE
+    }
+}

@@ -1,0 +1,20 @@
+package dev.tidelock.engine;
+
+/** What a shard accepts. */
+public final class Limits {
+    public static final int VALUE_BYTES = 2 << 20;
+
+    /** How far a client's {@code seq} may run ahead of its {@code done}. */
+    public static final int OPERATIONS_PER_CLIENT = 1 << 16;
+
+    /** Bytes of waiting puts in one connector on one shard. More are rejected. */
+    public static final long WAITING_BYTES = 64L << 20;
+
+    /** Bytes of one client's kept takes. Beyond it, the client's takes wait until it says {@code done}. */
+    public static final long KEPT_BYTES = 64L << 20;
+
+    /** Bytes in one buffer. Beyond it, writers wait even if places are free. */
+    public static final long BUFFER_BYTES = 128L << 20;
+
+    private Limits() {}
+}

@@ -1,0 +1,33 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.End;
+import java.util.List;
+
+/**
+ * One part as its leader sees it.
+ *
+ * @param drained frozen, with no round unfinished and no item on its way to another shard
+ * @param inDoubt prepared rounds that wait for their decision
+ */
+public record PartReport(
+        String connector, long deployment, boolean frozen, boolean drained, int inDoubt, List<EndReport> ends) {
+    /**
+     * One end.
+     *
+     * @param flowed steps that used it since the term began
+     * @param waiting operations at a port, or items in a buffer as this end knows them
+     * @param capacity of a buffer; otherwise 0
+     * @param clients of a port
+     */
+    public record EndReport(
+            int region,
+            End.Kind kind,
+            String name,
+            long flowed,
+            long waiting,
+            int capacity,
+            List<ClientReport> clients) {}
+
+    /** Outcomes are kept for {@code done < seq < nextSeq}. */
+    public record ClientReport(String client, long done, long nextSeq, int waiting, long keptBytes) {}
+}

@@ -1,0 +1,27 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.Value;
+
+/** One connection of one client to one port. A client may have several at once. */
+public interface Session {
+    long NO_TIMEOUT = Long.MAX_VALUE;
+
+    void put(long seq, Value value, long timeoutNanos);
+
+    void take(long seq, long timeoutNanos);
+
+    /** Lets the shard forget the client's outcomes up to and including {@code seq}. */
+    void done(long seq);
+
+    /** Refuses every operation of this session that is still waiting, as if its timeout had passed. */
+    void cancel();
+
+    /**
+     * Erases the client from this port, with its kept outcomes, and ends its sessions with {@link Problem#FORGOTTEN}.
+     * Only for a name that will never be used again.
+     */
+    void forget();
+
+    /** The connection has closed. Its operations stop waiting for a step, and the caller hears nothing more. */
+    void close();
+}

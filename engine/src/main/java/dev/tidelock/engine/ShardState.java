@@ -1,0 +1,36 @@
+package dev.tidelock.engine;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
+public interface ShardState {
+    @SuppressWarnings("DoNotCallSuggester")
+    static ShardState empty(int shard) {
+        throw new UnsupportedOperationException("the engine is not written yet");
+    }
+
+    @SuppressWarnings("DoNotCallSuggester")
+    static ShardState restore(InputStream snapshot) throws IOException {
+        throw new UnsupportedOperationException("the engine is not written yet");
+    }
+
+    /** Applies a committed {@link Turn#record}. The leader's copy applies them too. */
+    void apply(ByteString record);
+
+    /** Captures the state quickly. The result may be written out by another thread while records are applied. */
+    Snapshot snapshot();
+
+    /**
+     * Starts an engine on a private copy of this state, which must include every record of earlier terms. The engine
+     * runs ahead of the log, and is dropped, with its sessions, when the term ends.
+     */
+    Engine lead(long term, long nowNanos);
+
+    /** The state at one point of the log. */
+    interface Snapshot {
+        void writeTo(OutputStream out) throws IOException;
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tidelock.engine;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the host of an {@link Engine} must do after a turn. */
+public interface Turn {
+    /** Frames to send now, each to the leader of its shard. */
+    List<Frame> frames();
+
+    /**
+     * The record to append to the log, fenced by the engine's term; null if this turn has nothing to wait for. It must
+     * be appended even if it is empty, since its commit is the proof that the engine still leads.
+     */
+    @Nullable
+    ByteString record();
+
+    /** To be called once the record has committed, in the order of the turns. Frames it causes leave next turn. */
+    void onCommit();
+
+    /** Bytes for {@link Engine#receive} at another shard. */
+    record Frame(int shard, ByteString bytes) {}
+}

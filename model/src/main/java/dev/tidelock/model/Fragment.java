@@ -1,0 +1,20 @@
+package dev.tidelock.model;
+
+import java.util.List;
+
+/**
+ * What one shard runs of one synchronous region: its own channels, and the wires that were cut.
+ *
+ * @param region numbers the region within its deployment
+ * @param rank unique among the region's fragments; of those that reach each other, the lowest is their tree's root
+ * @param nodes each node's name, by the index that atoms, ends and cuts use
+ */
+public record Fragment(
+        int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts) {
+    /**
+     * A channel other than a fifo.
+     *
+     * @param cells for each cell of a rule-based automaton, its index in {@link Fragment#ends}
+     */
+    public record Atom(Primitive primitive, List<Integer> inputs, List<Integer> outputs, List<Integer> cells) {}
+}

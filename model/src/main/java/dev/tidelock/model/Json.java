@@ -1,0 +1,29 @@
+package dev.tidelock.model;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The JSON form of the records in this package, which is how they are stored and sent. */
+public final class Json {
+    public static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private Json() {}
+
+    public static ByteString write(Object value) {
+        try {
+            return ByteString.copyFrom(MAPPER.writeValueAsBytes(value));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static <T> T read(ByteString json, Class<T> type) {
+        try {
+            return MAPPER.readValue(json.newInput(), type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

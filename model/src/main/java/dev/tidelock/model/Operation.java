@@ -1,0 +1,7 @@
+package dev.tidelock.model;
+
+/** What a service does at a port. */
+public enum Operation {
+    PUT,
+    TAKE
+}

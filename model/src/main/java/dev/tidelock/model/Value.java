@@ -1,0 +1,78 @@
+package dev.tidelock.model;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable item: JSON text exactly as it was sent, or opaque bytes. */
+public final class Value {
+    /** The JSON {@code null}, which is an item like any other. An empty cell is Java's {@code null}. */
+    public static final Value NULL = json("null");
+
+    private final ByteString bytes;
+    private final boolean opaque;
+    // Both caches are racy but idempotent, like the hash of a String.
+    private long fingerprint;
+    private @Nullable Object decoded;
+
+    public Value(ByteString bytes, boolean opaque) {
+        this.bytes = bytes;
+        this.opaque = opaque;
+    }
+
+    /** Wraps text that the caller knows to be valid JSON. */
+    @JsonCreator
+    public static Value json(String text) {
+        return new Value(ByteString.copyFromUtf8(text), false);
+    }
+
+    public ByteString bytes() {
+        return bytes;
+    }
+
+    public boolean opaque() {
+        return opaque;
+    }
+
+    public int size() {
+        return bytes.size();
+    }
+
+    /** A hash of the content that is never 0. It is stored, so it must not change between releases. */
+    public long fingerprint() {
+        if (fingerprint == 0) {
+            long hash = Hashing.farmHashFingerprint64()
+                    .hashBytes(bytes.toByteArray())
+                    .asLong();
+            fingerprint = (opaque ? ~hash : hash) | 1;
+        }
+        return fingerprint;
+    }
+
+    /** What an expression evaluator left here with {@link #keepDecoded}, so that a step parses an item once. */
+    public @Nullable Object decoded() {
+        return decoded;
+    }
+
+    public void keepDecoded(@Nullable Object decoded) {
+        this.decoded = decoded;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Value that && opaque == that.opaque && bytes.equals(that.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(fingerprint());
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return opaque ? "\"<" + size() + " opaque bytes>\"" : bytes.toStringUtf8();
+    }
+}
