@@ -1,0 +1,32 @@
+package dev.tidelock.compiler;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Part;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A connector placed on shards.
+ *
+ * @param parts one for each shard that runs any of it, by rising shard id
+ * @param portShards the shard of each port, with {@link Connector#DEAD_LETTER} if the connector has that port
+ * @param regions how many synchronous regions the connector has as written; this count and the next include those
+ *     that vanish when buffers are fused, and leave out the one that holds the dead letters
+ * @param fragments how many pairs of a region and a shard there are
+ * @param nodes where each of {@link Connector#nodes} runs, by the same index
+ */
+public record Plan(List<Part> parts, Map<String, Integer> portShards, int regions, int fragments, List<Place> nodes) {
+    /** The region is numbered as in {@link dev.tidelock.model.Fragment#region}. */
+    public record Place(int region, int shard) {}
+
+    /** A guess at how busy the part will keep its shard, in the unit of {@link ShardSlot#load}. */
+    public static long load(Part part) {
+        return part.fragments().stream()
+                .mapToLong(fragment -> fragment.ends().stream()
+                                .filter(end -> end.kind().port())
+                                .count()
+                        + fragment.cuts().size()
+                        + 1)
+                .sum();
+    }
+}
