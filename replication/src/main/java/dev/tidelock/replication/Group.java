@@ -1,0 +1,66 @@
+package dev.tidelock.replication;
+
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This server's copy of one Raft group. Every method is safe from any thread. Futures fail with an {@link
+ * java.io.IOException} whose message is meant for people, and the call may then be repeated.
+ */
+public interface Group extends AutoCloseable {
+    int MAX_RECORD_BYTES = 96 << 20;
+
+    /** Learns what became of an appended record. */
+    @FunctionalInterface
+    interface Completion {
+        /**
+         * Called exactly once.
+         *
+         * @param committed true: the record is fsynced here and on a majority, and has just been applied; such calls
+         *     come in the order of appending, on the apply thread. False, on any thread: the term is over for this
+         *     copy, and the record may or may not survive.
+         */
+        void completed(boolean committed);
+    }
+
+    String id();
+
+    /**
+     * Appends a record, which may be empty, if this copy still leads in {@code expectedTerm}. The records that
+     * survive from a term are always a prefix of those appended in it. The array must not be changed afterwards.
+     *
+     * <p>Blocks while {@link #hasRoom} is false, so the apply thread and network threads must ask that first.
+     */
+    void append(long expectedTerm, byte[] record, Completion completion);
+
+    /** Whether the outstanding records are few and small enough for {@link #append} to return at once. */
+    boolean hasRoom();
+
+    /** The server that this copy takes for the leader. Cheap, and never blocks. */
+    Optional<String> leader();
+
+    /** On the leader: hands over to another member. Completes when that one is known to lead. */
+    CompletableFuture<Void> transferLeadership(String serverId);
+
+    /**
+     * On the leader: replaces the members, once the new ones have caught up. Start their copies first, and destroy
+     * those of the old ones afterwards. One change runs at a time.
+     */
+    CompletableFuture<Void> changeMembers(Collection<String> members);
+
+    /**
+     * The operator's way out, when a group waits for copies that are gone for good: makes the survivors its only
+     * members. Call it on every survivor, with the same list.
+     *
+     * <p><b>Acknowledged records that no survivor holds are lost</b>, and if one of the other copies is still running
+     * or is ever started again, the group may split in two. Destroy the others' data first.
+     */
+    CompletableFuture<Void> forceMembers(Collection<String> survivors);
+
+    GroupStatus status();
+
+    /** Stops the copy and keeps its files. Blocks until the state machine has had its last call. */
+    @Override
+    void close();
+}

@@ -1,0 +1,38 @@
+package dev.tidelock.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Set;
+
+/** One server's copies of Raft groups. The methods here block on the disk, but never on another server. */
+public interface Replication extends AutoCloseable {
+    /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
+    static Replication start(Transport transport, Path directory, ReplicationOptions options) throws IOException {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Starts this server's copy of a group. The call is the same for a new group, a restart, a lost disk and a copy
+     * that is about to be added: the copy asks the other members which it is, and takes no part until they answer.
+     *
+     * <p>A new group forms when every one of {@code members} has started with the same members and none has a log.
+     * So never pass only this server for a group that may have grown: after a lost disk, it would form a second one.
+     *
+     * @param groupId letters, digits, '-' and '_', starting with a letter; never reused for another group
+     * @param members ids of the servers believed to hold copies. What the logs say takes precedence. A copy that is
+     *     about to be added passes the present members, with or without itself.
+     * @param machine empty; it is restored from the copy's snapshot and log
+     */
+    Group startGroup(String groupId, Collection<String> members, StateMachine machine);
+
+    /** The groups that have a folder here, running or not. */
+    Set<String> storedGroups();
+
+    /** Stops this server's copy if it is running, and deletes its files. Remove it from the group first. */
+    void destroyGroup(String groupId);
+
+    /** Stops every copy, and keeps the files. */
+    @Override
+    void close();
+}

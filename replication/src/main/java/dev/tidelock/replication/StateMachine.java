@@ -1,0 +1,40 @@
+package dev.tidelock.replication;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+
+/**
+ * What a group replicates. Calls come one at a time, in order with the group's {@link Group.Completion}s, on the
+ * group's apply thread. An exception from any of them is taken for a bug, and stops the copy.
+ */
+public interface StateMachine {
+    /**
+     * Applies a committed record, on every copy, the leader included. Empty records are left out.
+     *
+     * @param record from its position to its limit; it has a backing array, which must not be changed
+     */
+    void apply(ByteBuffer record);
+
+    /** Captures the state as of the last record applied. Keep it quick: the result is written by another thread. */
+    Snapshot snapshot();
+
+    /** Replaces the whole state by a snapshot. It may come at any time while this copy does not lead. */
+    void restore(InputStream snapshot) throws IOException;
+
+    /** This copy leads in the term, and every record of earlier terms has been applied. */
+    void becameLeader(long term);
+
+    /**
+     * This copy no longer leads. Follows each {@link #becameLeader}, also when the group is stopped. Records that
+     * were outstanding may yet be applied, or never.
+     */
+    void steppedDown();
+
+    /** State that later records do not change. */
+    @FunctionalInterface
+    interface Snapshot {
+        void writeTo(OutputStream output) throws IOException;
+    }
+}
