@@ -8,6 +8,7 @@ import java.util.Set;
 /** One server's copies of Raft groups. The methods here block on the disk, but never on another server. */
 public interface Replication extends AutoCloseable {
     /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
+    @SuppressWarnings("DoNotCallSuggester")
     static Replication start(Transport transport, Path directory, ReplicationOptions options) throws IOException {
         throw new UnsupportedOperationException();
     }

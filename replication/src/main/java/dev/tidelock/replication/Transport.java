@@ -20,6 +20,7 @@ public interface Transport extends AutoCloseable {
     int MAX_MESSAGE_BYTES = 128 << 20;
 
     /** Starts listening. */
+    @SuppressWarnings("DoNotCallSuggester")
     static Transport start(TransportOptions options) throws IOException {
         throw new UnsupportedOperationException();
     }
