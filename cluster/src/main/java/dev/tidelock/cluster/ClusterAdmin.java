@@ -1,0 +1,42 @@
+package dev.tidelock.cluster;
+
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Why;
+import java.util.function.Consumer;
+
+/**
+ * What an operator can ask of any server. Requests and replies are records whose JSON form is the admin API. Every
+ * method blocks, so call it on a virtual thread, and throws only {@link ClusterException}.
+ */
+public interface ClusterAdmin {
+    /** Returns when the ports are ready. */
+    Deploy.Reply deploy(Deploy request);
+
+    Undeploy.Reply undeploy(Undeploy request);
+
+    Status.Reply status(Status request);
+
+    Why.Reply why(Why request);
+
+    Inspect.Reply inspect(Inspect request);
+
+    Describe.Reply describe(Describe request);
+
+    /** Tells the listener, on any thread, of saved steps until the result is run. The listener must not block. */
+    Runnable trace(Trace request, Consumer<Trace.Step> listener);
+
+    /** Moves every copy off a server, and returns once it holds none. */
+    Membership.Reply drain(Membership.Drain request);
+
+    /** Drains a server, which may be down, and then forgets it. */
+    Membership.Reply remove(Membership.Remove request);
+
+    /** Restarts a shard that has lost two copies for good from the one that is left, which may lose items. */
+    Membership.Reply recover(Membership.Recover request);
+}

@@ -1,0 +1,35 @@
+package dev.tidelock.cluster;
+
+import dev.tidelock.model.Operation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Where things are, as far as this server knows. Lookups never block, and any thread may make them. */
+public interface Directory {
+    /** Null if no such port is deployed. Call {@link #refresh} and look again before telling a client so. */
+    @Nullable
+    Route port(String connector, String port);
+
+    /** The names of a connector's ports; empty if it is not deployed. */
+    List<String> ports(String connector);
+
+    /** The server believed to lead the shard; null if none is known just now. */
+    @Nullable
+    Server leader(int shard);
+
+    /** The servers that hold the shard's copies, the preferred leader first. */
+    List<Server> copies(int shard);
+
+    /** Says that {@link #leader} was wrong or silent, so that the shard's copies are asked who leads. */
+    void doubt(int shard);
+
+    /** Catches up with the catalog. Completes within a second even if the catalog is down, and never fails. */
+    CompletableFuture<Void> refresh();
+
+    /**
+     * Where a port runs. While its connector is being changed, the shard answers {@code NO_SUCH_PORT}: a client
+     * should then try again, for as long as the route exists.
+     */
+    record Route(int shard, Operation operation) {}
+}

@@ -1,0 +1,9 @@
+package dev.tidelock.cluster;
+
+/**
+ * Whether a server should be given work.
+ *
+ * @param ready it has joined its cluster, and every shard of which it holds a copy has a leader
+ * @param detail what it waits for, or "ready"
+ */
+public record Health(boolean ready, String detail) {}

@@ -1,0 +1,37 @@
+package dev.tidelock.cluster;
+
+import dev.tidelock.engine.Engine;
+import java.util.function.Consumer;
+
+/** This server's lead of one shard, for one term. It owns the thread on which the engine and its callbacks run. */
+public interface Leadership {
+    int shard();
+
+    /**
+     * Runs a task on the engine's thread. Tasks run in the order of their submission. A task that throws ends the term.
+     *
+     * @param bytes roughly what the task holds, for {@link #full}
+     * @return false if the term has ended. Even after true, the term may end first: see {@link #onEnd}.
+     */
+    boolean submit(int bytes, Consumer<Engine> task);
+
+    /** Whether the shard is behind. Tasks are still accepted, but new work should be refused or left unread. */
+    boolean full();
+
+    /** Runs {@code action}, on any thread, as soon as the shard is not {@link #full} or the term has ended. */
+    void whenRoom(Runnable action);
+
+    /**
+     * From the engine's thread only: runs {@code action} once, on that thread, after the present batch of callbacks.
+     * This is the place to send what the callbacks gathered. It may call the engine and its sessions.
+     */
+    void afterBatch(Runnable action);
+
+    /**
+     * Runs {@code action} once the term has ended and no task or callback will run any more; at once if that is so
+     * already.
+     *
+     * @return what withdraws the action
+     */
+    Runnable onEnd(Runnable action);
+}

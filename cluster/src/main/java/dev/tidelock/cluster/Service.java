@@ -1,0 +1,19 @@
+package dev.tidelock.cluster;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Requests and replies between servers, under one name. */
+public interface Service {
+    /**
+     * Asks another server, or this one. The result fails with a {@link ClusterException} if the handler does, if the
+     * server cannot be reached, or after {@code timeout}. Cancelling it cancels the handler's result.
+     */
+    CompletableFuture<ByteString> call(String server, ByteString request, Duration timeout);
+
+    /** Answers requests. It is called on a network thread, and must not block. */
+    interface Handler {
+        CompletableFuture<ByteString> handle(String from, ByteString request);
+    }
+}

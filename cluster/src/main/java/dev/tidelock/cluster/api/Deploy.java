@@ -1,0 +1,34 @@
+package dev.tidelock.cluster.api;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.PlacementRule;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Deploys a connector, or changes the one of that name.
+ *
+ * @param force deploy even with a proven deadlock
+ * @param confirm apply a change to a deployed connector; without it, the reply only shows the difference
+ */
+public record Deploy(String name, Connector connector, List<PlacementRule> placement, boolean force, boolean confirm) {
+    public Deploy {
+        placement = Objects.requireNonNullElse(placement, List.of());
+    }
+
+    /**
+     * What was or would be done.
+     *
+     * @param changed whether the request differs from what ran under that name, if anything did
+     * @param applied whether the requested connector now runs; false only if a change awaits {@code confirm}
+     */
+    public record Reply(
+            String name,
+            boolean changed,
+            boolean applied,
+            List<String> difference,
+            List<Port> ports,
+            int channels,
+            int regions,
+            int fragments) {}
+}

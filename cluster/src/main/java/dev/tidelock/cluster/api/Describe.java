@@ -1,0 +1,25 @@
+package dev.tidelock.cluster.api;
+
+import dev.tidelock.model.Connector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Asks for all that a picture of a deployed connector needs. */
+public record Describe(String connector) {
+    /** {@code nodes} has one entry for each node of {@code connector}, in the same order. */
+    public record Reply(String name, Connector connector, List<Node> nodes, List<Flow> ends) {}
+
+    /** Where a node runs. Region and shard are -1 for a node that no fragment needs. */
+    public record Node(
+            String name, int region, int shard, @Nullable String server) {}
+
+    /**
+     * One end of a region.
+     *
+     * @param kind put, take, push, pop or cell
+     * @param node its index in the connector, or -1
+     * @param flowed steps that used it since its shard's leader was elected
+     * @param waiting operations at a port, or items in a buffer
+     */
+    public record Flow(String kind, String name, int region, int node, long flowed, long waiting, int capacity) {}
+}

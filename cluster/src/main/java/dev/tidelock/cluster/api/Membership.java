@@ -1,0 +1,22 @@
+package dev.tidelock.cluster.api;
+
+/** Requests that change which servers hold what. */
+public final class Membership {
+    private Membership() {}
+
+    /** With {@code undo}, the server takes copies again. */
+    public record Drain(String server, boolean undo) {}
+
+    /** Forgets a server. */
+    public record Remove(String server) {}
+
+    /**
+     * Restarts a shard, or the catalog (shard 0), from the copy on {@code server} alone.
+     *
+     * @param confirm accept the risk; without it the request is refused, with a message that states the risk
+     */
+    public record Recover(int shard, String server, boolean confirm) {}
+
+    /** What was done, in words. */
+    public record Reply(String server, String message) {}
+}

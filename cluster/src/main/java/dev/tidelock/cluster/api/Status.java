@@ -1,0 +1,48 @@
+package dev.tidelock.cluster.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Asks how the cluster is, with every connector or only the one named. */
+public record Status(@Nullable String connector) {
+    /**
+     * The cluster as the asked server can see it. The counts include the catalog.
+     *
+     * @param underReplicated shards with a copy that is missing or has not caught up
+     * @param unavailable shards with no leader
+     */
+    public record Reply(
+            List<ServerStatus> servers,
+            int underReplicated,
+            int unavailable,
+            ShardStatus catalog,
+            List<ShardStatus> shards,
+            List<ConnectorStatus> connectors) {}
+
+    /** {@code state} is "active", "draining" or "away"; an away server's copies are being made again elsewhere. */
+    public record ServerStatus(
+            String id, String site, String machine, String address, String http, boolean up, String state) {}
+
+    /**
+     * One replicated group.
+     *
+     * @param copies server ids, the preferred leader first
+     * @param waitingFor in words; null if the shard has a leader and every copy has caught up
+     */
+    public record ShardStatus(
+            int id,
+            @Nullable String leader,
+            List<String> copies,
+            @Nullable String waitingFor) {}
+
+    /** {@code state} is "running", "installing", "changing" or "stopping". */
+    public record ConnectorStatus(
+            String name, String state, List<Port> ports, List<FragmentStatus> fragments, List<BufferStatus> buffers) {}
+
+    /** {@code nodes} are those of the main component; {@code server} is null while the shard has no leader. */
+    public record FragmentStatus(
+            List<String> nodes, @Nullable String server, List<String> copies, int region, int shard) {}
+
+    /** {@code fill} is null if the buffer's shard did not answer. */
+    public record BufferStatus(String name, @Nullable Long fill, int capacity) {}
+}

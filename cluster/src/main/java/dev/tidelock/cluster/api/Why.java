@@ -1,0 +1,19 @@
+package dev.tidelock.cluster.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Asks what a port, written {@code CONNECTOR/PORT}, waits for. */
+public record Why(String port) {
+    /** The causes, nearest first; none if an operation at the port can complete. */
+    public record Reply(String port, List<Cause> causes) {}
+
+    /**
+     * One thing that is missing.
+     *
+     * @param kind no-put, no-take, buffer-full, buffer-empty, in-doubt, over-limit, unreachable or structure
+     * @param name of the port, buffer, cell or shard
+     * @param server where the cause lies
+     */
+    public record Cause(String kind, String name, @Nullable String server, String text) {}
+}
