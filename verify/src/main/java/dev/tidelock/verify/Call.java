@@ -1,0 +1,26 @@
+package dev.tidelock.verify;
+
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a history: a request and its answer. Repeats of an operation are calls with the same port, client and seq.
+ *
+ * @param port as {@code CONNECTOR/PORT}
+ * @param value what a put sent, or what a completed take got
+ * @param answeredNs {@link #NEVER} if no answer came
+ * @param step the id that a completed operation reported
+ */
+public record Call(
+        Operation op,
+        String port,
+        String client,
+        long seq,
+        @Nullable Value value,
+        long sentNs,
+        long answeredNs,
+        Outcome outcome,
+        @Nullable String step) {
+    public static final long NEVER = Long.MAX_VALUE;
+}
