@@ -1,0 +1,46 @@
+package dev.tidelock.server.security;
+
+import com.auth0.jwt.JWT;
+import com.auth0.jwt.algorithms.Algorithm;
+import com.auth0.jwt.interfaces.DecodedJWT;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A client's credential: a JSON Web Token signed by the cluster's authority.
+ *
+ * @param text the secret, for {@code TIDELOCK_TOKEN}
+ * @param id what to list in {@link ServerCredentials#REVOKED} to revoke it
+ */
+public record Token(String text, String id, Instant expires, Grants grants) {
+    /** Names the format of the claims, and changes when they do. */
+    static final String AUDIENCE = "tidelock.v1";
+
+    static Token sign(Grants grants, Instant expires, Algorithm signer) {
+        return of(JWT.decode(JWT.create()
+                .withAudience(AUDIENCE)
+                .withJWTId(UUID.randomUUID().toString())
+                .withExpiresAt(expires)
+                .withClaim("clients", grants.clients())
+                .withClaim("put", grants.put())
+                .withClaim("take", grants.take())
+                .withClaim("admin", grants.admin())
+                .sign(signer)));
+    }
+
+    static Token of(DecodedJWT jwt) {
+        var grants = new Grants(list(jwt, "clients"), list(jwt, "put"), list(jwt, "take"), list(jwt, "admin"));
+        return new Token(jwt.getToken(), jwt.getId(), jwt.getExpiresAtAsInstant(), grants);
+    }
+
+    private static List<String> list(DecodedJWT jwt, String claim) {
+        return jwt.getClaim(claim).asList(String.class);
+    }
+
+    /** Leaves out the secret. */
+    @Override
+    public String toString() {
+        return "token " + id;
+    }
+}
