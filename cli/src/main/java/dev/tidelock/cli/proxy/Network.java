@@ -1,0 +1,21 @@
+package dev.tidelock.cli.proxy;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The network that the proxy imitates.
+ *
+ * @param serversByAddress the only addresses that the proxy connects to, each with its server's id
+ * @param delays how long bytes take each way on a link; links that are not listed add none
+ * @param blocked links on which nothing moves
+ */
+public record Network(Map<InetSocketAddress, String> serversByAddress, Map<Link, Duration> delays, Set<Link> blocked) {
+    /**
+     * The connections that server {@code from} dials to server {@code to}. A server sends only on connections that it
+     * dialled, so blocking a link silences one direction and leaves the other whole, handshakes included.
+     */
+    public record Link(String from, String to) {}
+}
