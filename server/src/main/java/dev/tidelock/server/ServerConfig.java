@@ -1,7 +1,9 @@
 package dev.tidelock.server;
 
 import com.google.common.net.HostAndPort;
+import dev.tidelock.cluster.MemberConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ public record ServerConfig(
         HostAndPort peer,
         String advertisedHost,
         List<String> seeds,
+        int expectedServers,
+        Duration replaceAfter,
         @Nullable HostAndPort proxy,
         @Nullable Path credentials) {
     public static final int DEFAULT_PORT = 7400;
@@ -51,6 +55,8 @@ public record ServerConfig(
         private @Nullable String peer;
         private @Nullable String advertisedHost;
         private List<String> seeds = List.of();
+        private int expectedServers;
+        private @Nullable Duration replaceAfter;
         private @Nullable String proxy;
         private @Nullable Path credentials;
 
@@ -104,6 +110,18 @@ public record ServerConfig(
             return this;
         }
 
+        /** A new cluster makes its shards once this many servers have joined. Default, or 0: the seeds. */
+        public Builder expectedServers(int expectedServers) {
+            this.expectedServers = expectedServers;
+            return this;
+        }
+
+        /** How long a server may stay away before its copies are made again elsewhere. Default: a minute. */
+        public Builder replaceAfter(@Nullable Duration replaceAfter) {
+            this.replaceAfter = replaceAfter;
+            return this;
+        }
+
         /** An HTTP CONNECT proxy through which to reach other servers; its user name is this server's id. */
         public Builder proxy(@Nullable String proxy) {
             this.proxy = proxy;
@@ -128,6 +146,8 @@ public record ServerConfig(
                     peer == null ? after(grpc, PEER_PORT_OFFSET) : parse(peer),
                     Objects.requireNonNullElse(advertisedHost, grpc.getHost()),
                     seeds.stream().map(seed -> parse(seed).toString()).toList(),
+                    expectedServers,
+                    Objects.requireNonNullElse(replaceAfter, MemberConfig.Timing.DEFAULT.replaceAfter()),
                     proxy == null ? null : parse(proxy),
                     credentials);
         }
