@@ -1,0 +1,215 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.proto.AdminGrpc;
+import dev.tidelock.client.proto.AdminReply;
+import dev.tidelock.client.proto.AdminRequest;
+import dev.tidelock.client.proto.TraceRequest;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the administrative methods, with the same JSON as HTTP's {@code POST /v1/METHOD}. A call whose server fails or
+ * falls silent is repeated at another, until the connect timeout has passed with none that can answer.
+ */
+public final class AdminClient {
+    private static final long DIAL_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long PULSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long RETRY_MILLIS = 100;
+
+    private record Dialled(String address, ManagedChannel channel) {}
+
+    private final Servers servers;
+
+    AdminClient(Servers servers) {
+        this.servers = servers;
+    }
+
+    /** Waits for as long as a live server works on the call. */
+    public String call(String method, String json) {
+        List<String> replies = new ArrayList<>();
+        AdminRequest request =
+                AdminRequest.newBuilder().setMethod(method).setJson(json).build();
+        run(AdminGrpc.getCallMethod(), request, reply -> !replies.add(reply));
+        return replies.get(0);
+    }
+
+    /**
+     * Hands each of a connector's steps, as JSON, to {@code onStep} on the calling thread, until that returns false or
+     * the thread is interrupted. Steps that are saved while it changes servers are missed.
+     */
+    public void trace(String connector, Predicate<String> onStep) {
+        run(
+                AdminGrpc.getTraceMethod(),
+                TraceRequest.newBuilder().setConnector(connector).build(),
+                onStep);
+    }
+
+    private <T> void run(MethodDescriptor<T, AdminReply> method, T request, Predicate<String> wantsMore) {
+        Loop.refuseToBlock();
+        List<String> addresses = new ArrayList<>(servers.known());
+        long patienceNanos = servers.options().connectTimeout().toNanos();
+        long deadlineNanos = System.nanoTime() + patienceNanos;
+        int attempts = 0;
+        try {
+            while (true) {
+                Dialled server = dial(addresses, deadlineNanos);
+                Status status;
+                try {
+                    status = exchange(server, method, request, wantsMore);
+                } finally {
+                    server.channel().shutdownNow();
+                }
+                if (status.isOk()) {
+                    return;
+                }
+                TidelockException error = TidelockException.of(status);
+                if (error.code() != Code.UNREACHABLE) {
+                    throw error;
+                }
+                // The time that a healthy call has already run does not count against its repeats.
+                if (attempts++ == 0 || !method.getType().serverSendsOneMessage()) {
+                    deadlineNanos = System.nanoTime() + patienceNanos;
+                } else if (System.nanoTime() - deadlineNanos >= 0) {
+                    throw error;
+                }
+                addresses.remove(server.address());
+                addresses.add(server.address());
+                Thread.sleep(RETRY_MILLIS);
+            }
+        } catch (InterruptedException e) {
+            throw Futures.interrupted();
+        }
+    }
+
+    private <T> Status exchange(
+            Dialled server, MethodDescriptor<T, AdminReply> method, T request, Predicate<String> wantsMore)
+            throws InterruptedException {
+        BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        ClientCall<T, AdminReply> call = start(server.channel(), method, request, events);
+        while (true) {
+            Object event = events.poll(PULSE_NANOS, TimeUnit.NANOSECONDS);
+            if (event instanceof Status status) {
+                return status;
+            } else if (event instanceof AdminReply reply) {
+                if (!wantsMore.test(reply.getJson())) {
+                    return Status.OK;
+                }
+                call.request(1);
+            } else if (!isAlive(server) && events.isEmpty()) {
+                return Status.UNAVAILABLE.withDescription(server.address() + " is silent");
+            }
+        }
+    }
+
+    private static <T> ClientCall<T, AdminReply> start(
+            ManagedChannel channel, MethodDescriptor<T, AdminReply> method, T request, BlockingQueue<Object> events) {
+        ClientCall<T, AdminReply> call = channel.newCall(method, CallOptions.DEFAULT);
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onMessage(AdminReply reply) {
+                        events.add(reply);
+                    }
+
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        events.add(status);
+                    }
+                },
+                new Metadata());
+        call.request(1);
+        call.sendMessage(request);
+        call.halfClose();
+        return call;
+    }
+
+    /** A paused server's kernel still accepts a socket, but only a running one completes the HTTP/2 handshake. */
+    private boolean isAlive(Dialled server) throws InterruptedException {
+        List<Dialled> probe = List.of(connect(server.address()));
+        try {
+            return firstReady(probe, System.nanoTime() + SILENCE_NANOS) != null;
+        } finally {
+            probe.get(0).channel().shutdownNow();
+        }
+    }
+
+    /** Dials the addresses one after another without hanging up on the slow ones, and keeps the first to answer. */
+    private Dialled dial(List<String> addresses, long deadlineNanos) throws InterruptedException {
+        List<Dialled> dialled = new ArrayList<>();
+        String trouble = "no server has answered";
+        try {
+            for (int i = 0; ; i++) {
+                String address = addresses.get(i % addresses.size());
+                if (dialled.stream().noneMatch(other -> other.address().equals(address))) {
+                    dialled.add(connect(address));
+                }
+                Dialled ready = firstReady(dialled, System.nanoTime() + DIAL_STAGGER_NANOS);
+                if (ready != null) {
+                    dialled.remove(ready);
+                    return ready;
+                }
+                for (Dialled failed :
+                        dialled.stream().filter(AdminClient::hasFailed).toList()) {
+                    trouble = causeOfFailure(failed);
+                    failed.channel().shutdownNow();
+                    dialled.remove(failed);
+                }
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    throw new TidelockException(
+                            Code.UNREACHABLE, "cannot reach the cluster at " + servers.options() + ": " + trouble);
+                }
+                if (i % addresses.size() == addresses.size() - 1) {
+                    Thread.sleep(RETRY_MILLIS);
+                }
+            }
+        } finally {
+            dialled.forEach(loser -> loser.channel().shutdownNow());
+        }
+    }
+
+    /** gRPC tells why a channel has failed only to a call, which it fails at once. */
+    private static String causeOfFailure(Dialled failed) throws InterruptedException {
+        BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        start(failed.channel(), AdminGrpc.getCallMethod(), AdminRequest.getDefaultInstance(), events);
+        return events.poll(RETRY_MILLIS, TimeUnit.MILLISECONDS) instanceof Status status
+                ? TidelockException.describe(status)
+                : failed.address() + " cannot be reached";
+    }
+
+    private Dialled connect(String address) {
+        return new Dialled(address, servers.builder(address).directExecutor().build());
+    }
+
+    /** Returns null at the deadline, or as soon as the newest has failed. */
+    private static @Nullable Dialled firstReady(List<Dialled> dialled, long deadlineNanos) throws InterruptedException {
+        while (true) {
+            for (Dialled candidate : dialled) {
+                if (candidate.channel().getState(true) == ConnectivityState.READY) {
+                    return candidate;
+                }
+            }
+            if (hasFailed(dialled.get(dialled.size() - 1)) || System.nanoTime() - deadlineNanos >= 0) {
+                return null;
+            }
+            Thread.sleep(1);
+        }
+    }
+
+    private static boolean hasFailed(Dialled server) {
+        return server.channel().getState(false) == ConnectivityState.TRANSIENT_FAILURE;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tidelock.client;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.net.HostAndPort;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param addresses {@code HOST:PORT} of some of its servers
+ * @param authority a PEM file with the certificate that signed the servers' own, or null to connect without TLS
+ * @param connectTimeout how long opening a session or an admin call looks for a server that answers. An open session
+ *     never gives up.
+ */
+public record ClusterOptions(
+        List<String> addresses,
+        @Nullable Path authority,
+        @Nullable String token,
+        Duration connectTimeout) {
+    public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
+
+    public ClusterOptions {
+        addresses = List.copyOf(addresses);
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException("a cluster needs at least one address, as HOST:PORT");
+        }
+        for (String address : addresses) {
+            HostAndPort parsed = HostAndPort.fromString(address);
+            if (!parsed.hasPort() || parsed.getHost().isEmpty()) {
+                throw new IllegalArgumentException("'" + address + "' is not HOST:PORT");
+            }
+        }
+    }
+
+    /** Takes {@code HOST:PORT[,HOST:PORT...]}. */
+    public static ClusterOptions of(String addresses) {
+        return new ClusterOptions(split(addresses), null, null, Duration.ofSeconds(10));
+    }
+
+    /** Reads {@code TIDELOCK_CLUSTER}, {@code TIDELOCK_CA} and {@code TIDELOCK_TOKEN}. */
+    public static ClusterOptions fromEnvironment() {
+        return fromEnvironment(System.getenv());
+    }
+
+    public static ClusterOptions fromEnvironment(Map<String, String> environment) {
+        String addresses = Strings.emptyToNull(environment.get("TIDELOCK_CLUSTER"));
+        String authority = Strings.emptyToNull(environment.get("TIDELOCK_CA"));
+        return of(addresses == null ? DEFAULT_ADDRESS : addresses)
+                .withAuthority(authority == null ? null : Path.of(authority))
+                .withToken(Strings.emptyToNull(environment.get("TIDELOCK_TOKEN")));
+    }
+
+    public ClusterOptions withAddresses(String addresses) {
+        return withAddresses(split(addresses));
+    }
+
+    public ClusterOptions withAddresses(List<String> addresses) {
+        return new ClusterOptions(addresses, authority, token, connectTimeout);
+    }
+
+    public ClusterOptions withAuthority(@Nullable Path authority) {
+        return new ClusterOptions(addresses, authority, token, connectTimeout);
+    }
+
+    public ClusterOptions withToken(@Nullable String token) {
+        return new ClusterOptions(addresses, authority, token, connectTimeout);
+    }
+
+    public ClusterOptions withConnectTimeout(Duration connectTimeout) {
+        return new ClusterOptions(addresses, authority, token, connectTimeout);
+    }
+
+    /** Leaves the token out, so that it stays out of logs. */
+    @Override
+    public String toString() {
+        return String.join(",", addresses);
+    }
+
+    private static List<String> split(String addresses) {
+        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(addresses);
+    }
+}

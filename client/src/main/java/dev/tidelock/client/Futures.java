@@ -1,0 +1,41 @@
+package dev.tidelock.client;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The border between the network threads and the application's. */
+final class Futures {
+    static final Executor POOL = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setDaemon(true)
+            .setNameFormat("tidelock-future-%d")
+            .build());
+
+    private Futures() {}
+
+    /** A future whose dependants run on {@code executor}, where they cannot hold up the network. */
+    static <T> CompletableFuture<T> offLoop(CompletableFuture<T> future, Executor executor) {
+        return future.whenCompleteAsync((result, error) -> {}, executor);
+    }
+
+    static <T> T await(CompletableFuture<T> future) {
+        Loop.refuseToBlock();
+        try {
+            return future.get();
+        } catch (InterruptedException e) {
+            throw interrupted();
+        } catch (ExecutionException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
+        }
+    }
+
+    static TidelockException interrupted() {
+        Thread.currentThread().interrupt();
+        return new TidelockException(TidelockException.Code.CLOSED, "interrupted while waiting for the cluster");
+    }
+}

@@ -1,0 +1,313 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.client.proto.Redirect;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one stream open to whichever server leads a port. Owned by the connection's loop.
+ *
+ * <p>A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside
+ * it, and moves only when one of them opens as the leader. So suspecting a busy server costs a few small messages, and
+ * nothing is repeated.
+ */
+final class Link {
+    /** The session above the link. */
+    interface Listener {
+        /** A new stream is open, and knows nothing of what was sent on earlier ones. */
+        void onOpened(Opened opened);
+
+        void onResponse(Response response);
+
+        void onWritable();
+
+        /** The link has stopped for good. */
+        void onFailed(TidelockException error);
+    }
+
+    private static final int PING_TICKS = Loop.ticks(200);
+    private static final int SUSPECT_TICKS = Loop.ticks(400);
+    /** By then the socket itself is the likely trouble, since no other server has taken over. */
+    private static final int ABANDON_TICKS = Loop.ticks(10_000);
+
+    private static final int EAGER_SEARCH_TICKS = Loop.ticks(2_000);
+    /** A server that has just started, or has yet to hear of a deployment, does not know the port. */
+    private static final int UNKNOWN_NEW_PORT_TICKS = Loop.ticks(300);
+
+    private static final int UNKNOWN_OPEN_PORT_TICKS = Loop.ticks(5_000);
+    private static final Request PING = Request.newBuilder().setPing(true).build();
+
+    private final Servers servers;
+    private final Listener listener;
+    private final Map<String, Stream> attempts = new HashMap<>();
+    /** Servers that were asked since the last round of the search. Redirects that run in a circle stop at them. */
+    private final Set<String> asked = new HashSet<>();
+
+    private Open open;
+    private @Nullable Stream current;
+    private List<String> copies = List.of();
+    private boolean everOpened;
+    private boolean stopped;
+    private int searchTicks;
+    private int rounds;
+    private int unknownPortSinceTick = -1;
+    private String trouble = "no server has answered";
+
+    Link(Servers servers, Open open, Listener listener) {
+        this.servers = servers;
+        this.open = open;
+        this.listener = listener;
+    }
+
+    void start() {
+        askNext();
+    }
+
+    boolean isWritable() {
+        return current != null && current.call.isReady();
+    }
+
+    void send(Request request) {
+        if (current != null) {
+            current.call.sendMessage(request);
+        }
+    }
+
+    /** Why an answer may be missing. */
+    String trouble() {
+        if (current == null) {
+            return trouble;
+        }
+        return current.address + (current.quietTicks < SUSPECT_TICKS ? " has not settled it" : " is silent");
+    }
+
+    void tick(boolean expectsAnswers) {
+        Stream stream = current;
+        if (stream != null && (expectsAnswers || stream.quietTicks >= PING_TICKS)) {
+            stream.quietTicks++;
+            if (stream.quietTicks == PING_TICKS) {
+                send(PING);
+            } else if (stream.quietTicks == SUSPECT_TICKS) {
+                servers.silent(stream.address);
+            }
+        }
+        if (stream != null && stream.quietTicks < SUSPECT_TICKS) {
+            return;
+        }
+        for (Stream other : streams()) {
+            if (other != stream) {
+                other.quietTicks++;
+            }
+            if (other.quietTicks >= ABANDON_TICKS) {
+                other.broke("no answer");
+            }
+        }
+        int ticksPerRound = Loop.ticks(searchTicks < EAGER_SEARCH_TICKS ? 75 : 250);
+        if (searchTicks++ % ticksPerRound == 0) {
+            asked.clear();
+            askNext();
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        streams().forEach(Stream::drop);
+    }
+
+    private List<Stream> streams() {
+        List<Stream> streams = new ArrayList<>(attempts.values());
+        if (current != null) {
+            streams.add(current);
+        }
+        return streams;
+    }
+
+    /** Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved. */
+    private void askNext() {
+        int round = rounds++;
+        if (round % 4 == 3 || !askOneOf(copies, round)) {
+            askOneOf(servers.healthiestFirst(), copies.isEmpty() ? round : round / 4);
+        }
+    }
+
+    private boolean askOneOf(List<String> addresses, int start) {
+        for (int i = 0; i < addresses.size(); i++) {
+            if (ask(addresses.get((start + i) % addresses.size()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean ask(String address) {
+        if (stopped
+                || attempts.containsKey(address)
+                || (current != null && current.address.equals(address))
+                || !servers.mayDial(address, System.nanoTime())
+                || !asked.add(address)) {
+            return false;
+        }
+        attempts.put(address, new Stream(address));
+        return true;
+    }
+
+    private void endSearch() {
+        List.copyOf(attempts.values()).forEach(Stream::drop);
+        asked.clear();
+        searchTicks = 0;
+        unknownPortSinceTick = -1;
+    }
+
+    private void noteCopies(String leader, List<String> fallbacks) {
+        List<String> named = new ArrayList<>(fallbacks);
+        if (!leader.isEmpty() && !named.contains(leader)) {
+            named.add(leader);
+        }
+        if (!fallbacks.isEmpty()) {
+            copies = named;
+        }
+        servers.learn(named);
+    }
+
+    private void fail(TidelockException error) {
+        stop();
+        listener.onFailed(error);
+    }
+
+    private final class Stream extends ClientCall.Listener<Response> {
+        final String address;
+        final ManagedChannel channel;
+        final ClientCall<Request, Response> call;
+        int quietTicks;
+        boolean dropped;
+
+        Stream(String address) {
+            this.address = address;
+            channel = servers.channel(address);
+            call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
+            call.start(this, new Metadata());
+            call.request(Integer.MAX_VALUE);
+            call.sendMessage(Request.newBuilder().setOpen(open).build());
+        }
+
+        @Override
+        public void onMessage(Response response) {
+            if (dropped) {
+                return;
+            }
+            if (current != this || quietTicks >= SUSPECT_TICKS) {
+                servers.answered(address);
+            }
+            if (response.hasOpened() && current != this) {
+                takeOver(response.getOpened());
+            } else if (current == this && quietTicks >= SUSPECT_TICKS) {
+                endSearch();
+            }
+            quietTicks = 0;
+            if (current == this) {
+                listener.onResponse(response);
+            }
+            if (dropped) {
+                return;
+            }
+            if (response.hasRedirect()) {
+                follow(response.getRedirect());
+            } else if (response.hasError()) {
+                rejected(TidelockException.of(response.getError()));
+            }
+        }
+
+        @Override
+        public void onReady() {
+            if (current == this) {
+                listener.onWritable();
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            if (dropped) {
+                return;
+            }
+            switch (status.getCode()) {
+                case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT -> fail(TidelockException.of(status));
+                default -> {
+                    broke(TidelockException.describe(status));
+                    askNext();
+                }
+            }
+        }
+
+        void broke(String cause) {
+            trouble = address + ": " + cause;
+            drop();
+            servers.broken(address, channel);
+        }
+
+        void drop() {
+            dropped = true;
+            attempts.remove(address, this);
+            if (current == this) {
+                current = null;
+            }
+            call.cancel("the client has moved on", null);
+        }
+
+        private void takeOver(Opened opened) {
+            attempts.remove(address);
+            if (current != null) {
+                current.drop();
+            }
+            current = this;
+            everOpened = true;
+            // Only the first stream resumes. Two processes with one name would otherwise end each other for ever.
+            open = open.toBuilder().setResume(false).build();
+            endSearch();
+            noteCopies(address, opened.getFallbacksList());
+            listener.onOpened(opened);
+        }
+
+        private void follow(Redirect redirect) {
+            drop();
+            unknownPortSinceTick = -1;
+            noteCopies(redirect.getLeader(), redirect.getFallbacksList());
+            if (redirect.getLeader().isEmpty()) {
+                trouble = "the port's shard has no leader";
+            } else if (ask(redirect.getLeader())) {
+                trouble = "the port's leader, " + redirect.getLeader() + ", has not answered";
+            }
+        }
+
+        private void rejected(TidelockException error) {
+            drop();
+            trouble = address + ": " + error.getMessage();
+            if (error.code() == Code.NOT_FOUND) {
+                if (unknownPortSinceTick < 0) {
+                    unknownPortSinceTick = searchTicks;
+                }
+                int patience = everOpened ? UNKNOWN_OPEN_PORT_TICKS : UNKNOWN_NEW_PORT_TICKS;
+                if (searchTicks - unknownPortSinceTick >= patience) {
+                    fail(error);
+                }
+            } else if (error.code() != Code.TOO_MANY) {
+                fail(error);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tidelock.client;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** What writers and readers have in common. Both are safe to use from any thread. */
+public abstract sealed class PortSession implements AutoCloseable permits PortWriter, PortReader {
+    final Session session;
+    /** Completes this session's futures one at a time, in order. */
+    final Executor completions = MoreExecutors.newSequentialExecutor(Futures.POOL);
+
+    PortSession(Session session) {
+        this.session = session;
+    }
+
+    public String port() {
+        return session.port;
+    }
+
+    public String client() {
+        return session.options.client();
+    }
+
+    /** The number that the next operation will get. */
+    public long nextSeq() {
+        return session.nextSeq();
+    }
+
+    /** The client's {@code done} when the session opened. */
+    public long doneAtOpen() {
+        return session.atOpen().getDone();
+    }
+
+    /** The client's first unused {@code seq} when the session opened. Outcomes were kept between the two. */
+    public long nextSeqAtOpen() {
+        return session.atOpen().getNextSeq();
+    }
+
+    /** How many operations have not settled. */
+    public int outstanding() {
+        return session.unsettled();
+    }
+
+    /** How many more operations fit the window now. A call that does not fit waits, for at most its timeout. */
+    public int room() {
+        return session.room();
+    }
+
+    /** Has the operations that are still waiting refused. Any that wins the race completes as usual. */
+    public void cancel() {
+        session.cancel();
+    }
+
+    /** Completes once the cluster has saved {@code done} for all that has been acknowledged so far. */
+    public CompletableFuture<Void> saveDone() {
+        return Futures.offLoop(session.saveDone(), completions);
+    }
+
+    /**
+     * Cancels what is still waiting, reports the outcomes, and saves {@code done} or erases a throwaway name. It gives
+     * up after five seconds.
+     */
+    @Override
+    public void close() {
+        Futures.await(session.close());
+    }
+
+    public CompletableFuture<Void> closeAsync() {
+        return Futures.offLoop(session.close(), completions);
+    }
+}

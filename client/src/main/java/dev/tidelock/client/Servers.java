@@ -1,0 +1,136 @@
+package dev.tidelock.client;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The servers that one connection knows of, its channels to them, and which of them have been failing. */
+final class Servers {
+    private static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+    private static final int MAX_MESSAGE_BYTES = 256 << 20;
+    private static final int FLOW_WINDOW_BYTES = 8 << 20;
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final ClusterOptions options;
+    private final Loop loop;
+    private final @Nullable SslContext tls;
+    private final CopyOnWriteArrayList<String> known;
+
+    // Owned by the loop.
+    private final Map<String, ManagedChannel> channels = new HashMap<>();
+    private final Map<String, Long> troubledAtNanos = new HashMap<>();
+
+    Servers(ClusterOptions options, Loop loop) {
+        this.options = options;
+        this.loop = loop;
+        this.tls = options.authority() == null ? null : trusting(options.authority());
+        this.known = new CopyOnWriteArrayList<>(options.addresses());
+    }
+
+    ClusterOptions options() {
+        return options;
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    /** Every address that was given or learnt. Any thread may ask. */
+    List<String> known() {
+        return List.copyOf(known);
+    }
+
+    void learn(Collection<String> addresses) {
+        known.addAllAbsent(addresses);
+    }
+
+    /** The known addresses, with those that have been silent or unreachable last. */
+    List<String> healthiestFirst() {
+        List<String> addresses = new ArrayList<>(known);
+        addresses.sort((a, b) -> Boolean.compare(isTroubled(a), isTroubled(b)));
+        return addresses;
+    }
+
+    boolean isTroubled(String address) {
+        return troubledAtNanos.containsKey(address);
+    }
+
+    boolean mayDial(String address, long nowNanos) {
+        Long troubledAt = troubledAtNanos.get(address);
+        return troubledAt == null || channels.containsKey(address) || nowNanos - troubledAt >= REDIAL_NANOS;
+    }
+
+    void answered(String address) {
+        troubledAtNanos.remove(address);
+    }
+
+    void silent(String address) {
+        troubledAtNanos.put(address, System.nanoTime());
+    }
+
+    /**
+     * Gives up on a channel, whose other streams may run on. The next stream dials afresh, and so escapes gRPC's
+     * reconnection back-off, which grows to two minutes.
+     */
+    void broken(String address, ManagedChannel channel) {
+        silent(address);
+        channels.remove(address, channel);
+        channel.shutdown();
+    }
+
+    ManagedChannel channel(String address) {
+        return channels.computeIfAbsent(
+                address, key -> builder(key).executor(loop.executor()).build());
+    }
+
+    /** Any thread may build a channel of its own. */
+    NettyChannelBuilder builder(String address) {
+        HostAndPort server = HostAndPort.fromString(address);
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(server.getHost(), server.getPort())
+                .eventLoopGroup(loop.executor())
+                .channelType(NioSocketChannel.class)
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .idleTimeout(30, TimeUnit.SECONDS)
+                // A fixed window also turns off the pings with which gRPC would size it, one for most messages.
+                .flowControlWindow(FLOW_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES);
+        if (options.token() != null) {
+            Metadata headers = new Metadata();
+            headers.put(AUTHORIZATION, "Bearer " + options.token());
+            builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+        }
+        return tls == null ? builder.usePlaintext() : builder.sslContext(tls);
+    }
+
+    void close() {
+        channels.values().forEach(ManagedChannel::shutdownNow);
+        channels.clear();
+    }
+
+    private static SslContext trusting(Path authority) {
+        try (InputStream certificate = Files.newInputStream(authority)) {
+            return GrpcSslContexts.forClient().trustManager(certificate).build();
+        } catch (IOException | IllegalArgumentException e) {
+            throw new IllegalArgumentException("cannot read a PEM certificate from " + authority + ": " + e, e);
+        }
+    }
+}

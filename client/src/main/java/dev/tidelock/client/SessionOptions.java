@@ -1,0 +1,65 @@
+package dev.tidelock.client;
+
+import java.util.UUID;
+
+/**
+ * Who a writer or reader is, and how it numbers its operations.
+ *
+ * @param forgetOnClose whether closing erases the client from the port, provided that nothing would be lost
+ * @param firstSeq the number of the first operation, or 0 to go on from where the cluster says the client was
+ * @param window how many operations may be unanswered or, for a reader, unacknowledged
+ * @param shared whether other sessions may use the name at once. Such a session never says {@code done}.
+ */
+public record SessionOptions(String client, boolean forgetOnClose, long firstSeq, int window, boolean shared) {
+    public static final int MAX_WINDOW = 32_768;
+
+    public SessionOptions {
+        if (client.isEmpty()) {
+            throw new IllegalArgumentException("a client's name cannot be empty");
+        }
+        if (firstSeq < 0) {
+            throw new IllegalArgumentException("seq starts at 1, so it cannot be " + firstSeq);
+        }
+        if (window < 1 || window > MAX_WINDOW) {
+            throw new IllegalArgumentException("the window must be from 1 to " + MAX_WINDOW + ", not " + window);
+        }
+    }
+
+    /**
+     * A durable name. Opening it ends the name's other sessions on the port. A writer goes on at its next {@code seq};
+     * a reader first gets again the items that it had not acknowledged.
+     */
+    public static SessionOptions named(String client) {
+        return new SessionOptions(client, false, 0, MAX_WINDOW, false);
+    }
+
+    /** A random name, which is erased when the session closes. */
+    public static SessionOptions throwaway() {
+        return throwaway("tmp-" + UUID.randomUUID());
+    }
+
+    /** A name that has never been used and never will be again. It is erased when the session closes. */
+    public static SessionOptions throwaway(String client) {
+        return new SessionOptions(client, true, 1, MAX_WINDOW, false);
+    }
+
+    /**
+     * Numbers the operations from {@code seq}. Those that the cluster has already seen are repeats, and get their first
+     * outcomes. Unless the session is shared, it gives up the outcomes before {@code seq}.
+     */
+    public SessionOptions startingAt(long seq) {
+        if (seq == 0) {
+            throw new IllegalArgumentException("seq starts at 1, so it cannot be 0");
+        }
+        return new SessionOptions(client, forgetOnClose, seq, window, shared);
+    }
+
+    public SessionOptions withWindow(int window) {
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared);
+    }
+
+    /** Leaves other sessions of this name alone and every outcome kept, as a request over HTTP does. */
+    public SessionOptions keepingOutcomes() {
+        return new SessionOptions(client, false, firstSeq, window, true);
+    }
+}

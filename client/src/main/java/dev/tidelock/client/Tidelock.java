@@ -1,0 +1,112 @@
+package dev.tidelock.client;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * A connection to a cluster, safe to use from any thread. It dials servers as its sessions need them.
+ *
+ * <pre>{@code
+ * try (Tidelock cluster = Tidelock.connect("127.0.0.1:7400");
+ *         PortWriter writer = cluster.writer("manifest/in", "crane-7")) {
+ *     Outcome outcome = writer.put(Payload.json("{\"teu\": 2}"));
+ * }
+ * }</pre>
+ */
+public final class Tidelock implements AutoCloseable {
+    private final Servers servers;
+    private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    private Tidelock(ClusterOptions options) {
+        servers = new Servers(options, Loop.next());
+    }
+
+    /** Finds the cluster as {@link ClusterOptions#fromEnvironment()} does. */
+    public static Tidelock connect() {
+        return connect(ClusterOptions.fromEnvironment());
+    }
+
+    /** Takes {@code HOST:PORT[,HOST:PORT...]}. */
+    public static Tidelock connect(String addresses) {
+        return connect(ClusterOptions.of(addresses));
+    }
+
+    public static Tidelock connect(ClusterOptions options) {
+        return new Tidelock(options);
+    }
+
+    /** Opens {@code CONNECTOR/PORT} under a throwaway name. */
+    public PortWriter writer(String port) {
+        return writer(port, SessionOptions.throwaway());
+    }
+
+    /** Opens {@code CONNECTOR/PORT} as {@link SessionOptions#named} describes. */
+    public PortWriter writer(String port, String client) {
+        return writer(port, SessionOptions.named(client));
+    }
+
+    public PortWriter writer(String port, SessionOptions options) {
+        return Futures.await(open(port, options, true).thenApply(PortWriter::new));
+    }
+
+    public CompletableFuture<PortWriter> writerAsync(String port, SessionOptions options) {
+        return Futures.offLoop(open(port, options, true).thenApply(PortWriter::new), Futures.POOL);
+    }
+
+    /** Opens {@code CONNECTOR/PORT} under a throwaway name. A crash strands the items that it had not handled. */
+    public PortReader reader(String port) {
+        return reader(port, SessionOptions.throwaway());
+    }
+
+    /** Opens {@code CONNECTOR/PORT} as {@link SessionOptions#named} describes. */
+    public PortReader reader(String port, String client) {
+        return reader(port, SessionOptions.named(client));
+    }
+
+    public PortReader reader(String port, SessionOptions options) {
+        return Futures.await(open(port, options, false).thenApply(PortReader::new));
+    }
+
+    public CompletableFuture<PortReader> readerAsync(String port, SessionOptions options) {
+        return Futures.offLoop(open(port, options, false).thenApply(PortReader::new), Futures.POOL);
+    }
+
+    public AdminClient admin() {
+        return new AdminClient(servers);
+    }
+
+    /** The network thread, on which callbacks run. Connections share such threads: never block it or shut it down. */
+    public ScheduledExecutorService executor() {
+        return servers.loop().executor();
+    }
+
+    /** Closes every session that is still open, as its own {@code close} would, and then the sockets. */
+    @Override
+    public void close() {
+        Futures.await(shutDown());
+    }
+
+    public CompletableFuture<Void> closeAsync() {
+        return Futures.offLoop(shutDown(), Futures.POOL);
+    }
+
+    private CompletableFuture<Void> shutDown() {
+        closed = true;
+        CompletableFuture<?>[] closing =
+                List.copyOf(sessions).stream().map(Session::close).toArray(CompletableFuture[]::new);
+        return CompletableFuture.allOf(closing).thenRunAsync(servers::close, executor());
+    }
+
+    private CompletableFuture<Session> open(String port, SessionOptions options, boolean puts) {
+        if (closed) {
+            throw new TidelockException(TidelockException.Code.CLOSED, "the connection is closed");
+        }
+        Session session = new Session(servers, port, options, puts, sessions::remove);
+        sessions.add(session);
+        return session.open();
+    }
+}

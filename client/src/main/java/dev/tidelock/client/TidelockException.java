@@ -1,0 +1,85 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.proto.Error;
+import io.grpc.Status;
+
+/** A request that the cluster rejected, or that could not be brought to it. The message is meant for people. */
+public final class TidelockException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** What went wrong. */
+    public enum Code {
+        BAD_REQUEST,
+        UNAUTHENTICATED,
+        FORBIDDEN,
+        /** No such port, connector or server. */
+        NOT_FOUND,
+        WRONG_DIRECTION,
+        /** The {@code seq} is at or below the client's {@code done}. */
+        GONE,
+        /** The {@code seq} was used with another value, or the cluster's state forbids an admin call. */
+        CONFLICT,
+        TOO_LARGE,
+        TOO_MANY,
+        /** Another session resumed under this client's name. */
+        SUPERSEDED,
+        FORGOTTEN,
+        /** No server answered in time. Whatever was asked may or may not have happened. */
+        UNREACHABLE,
+        /** The session or its connection was closed. Unanswered operations may or may not have happened. */
+        CLOSED,
+        INTERNAL
+    }
+
+    private final Code code;
+
+    public TidelockException(Code code, String message) {
+        super(message);
+        this.code = code;
+    }
+
+    public Code code() {
+        return code;
+    }
+
+    static TidelockException of(Error error) {
+        Code code = switch (error.getCode()) {
+            case BAD_REQUEST -> Code.BAD_REQUEST;
+            case UNAUTHENTICATED -> Code.UNAUTHENTICATED;
+            case FORBIDDEN -> Code.FORBIDDEN;
+            case NO_SUCH_PORT -> Code.NOT_FOUND;
+            case WRONG_DIRECTION -> Code.WRONG_DIRECTION;
+            case GONE -> Code.GONE;
+            case CONFLICT -> Code.CONFLICT;
+            case TOO_LARGE -> Code.TOO_LARGE;
+            case TOO_MANY -> Code.TOO_MANY;
+            case SUPERSEDED -> Code.SUPERSEDED;
+            case FORGOTTEN -> Code.FORGOTTEN;
+            default -> Code.INTERNAL;
+        };
+        return new TidelockException(code, error.getMessage());
+    }
+
+    static TidelockException of(Status status) {
+        Code code = switch (status.getCode()) {
+            case INVALID_ARGUMENT, OUT_OF_RANGE, UNIMPLEMENTED -> Code.BAD_REQUEST;
+            case UNAUTHENTICATED -> Code.UNAUTHENTICATED;
+            case PERMISSION_DENIED -> Code.FORBIDDEN;
+            case NOT_FOUND -> Code.NOT_FOUND;
+            case FAILED_PRECONDITION, ALREADY_EXISTS, ABORTED -> Code.CONFLICT;
+            case RESOURCE_EXHAUSTED -> Code.TOO_LARGE;
+            case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> Code.UNREACHABLE;
+            default -> Code.INTERNAL;
+        };
+        return new TidelockException(code, describe(status));
+    }
+
+    static String describe(Status status) {
+        Throwable cause = status.getCause();
+        if (cause != null && cause.getMessage() != null) {
+            return cause.getMessage();
+        }
+        String description = status.getDescription();
+        return description == null ? status.getCode().name() : description;
+    }
+}

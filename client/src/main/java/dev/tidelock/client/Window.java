@@ -1,0 +1,226 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Takes;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's operations, from the lowest that {@code done} may not pass to the newest. Guarded by the session's lock.
+ *
+ * <p>An operation is unsent, then sent, then settled, and at last released: a put once its caller has heard the
+ * outcome, and a take once its item is acknowledged. Slots are reused, so an operation allocates nothing here.
+ */
+final class Window {
+    static final long NO_TIMEOUT = -1;
+
+    private static final long MAX_PUT_BYTES = 32 << 20;
+    /** With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB. */
+    static final int MESSAGE_BYTES = 1 << 20;
+    /** Timeouts that differ by less travel as one. */
+    private static final long TIMEOUT_SLACK_MILLIS = 10;
+
+    /** One operation. */
+    static final class Slot {
+        @Nullable
+        Payload value;
+        /** Null once the caller has heard the last word. */
+        @Nullable
+        Callback callback;
+        /** A completion that waits for earlier operations to be reported. */
+        Outcome.@Nullable Completed early;
+
+        long submittedNanos;
+        long timeoutNanos;
+        boolean unsent;
+        boolean settled;
+        boolean toldUnknown;
+        boolean released;
+
+        /** How long ago the timeout passed; negative if it has not. */
+        long overdueNanos(long nowNanos) {
+            return timeoutNanos == NO_TIMEOUT ? Long.MIN_VALUE : nowNanos - submittedNanos - timeoutNanos;
+        }
+    }
+
+    private final int limit;
+    private Slot[] slots = {new Slot()};
+    private long first = 1;
+    private long next = 1;
+    /** No operation below this is unsent. */
+    private long sendFrom = 1;
+
+    private int unsent;
+    private int unsettled;
+    private long putBytes;
+
+    Window(int limit) {
+        this.limit = limit;
+    }
+
+    void startAt(long seq) {
+        first = seq;
+        next = seq;
+        sendFrom = seq;
+    }
+
+    long first() {
+        return first;
+    }
+
+    long next() {
+        return next;
+    }
+
+    int unsent() {
+        return unsent;
+    }
+
+    int unsettled() {
+        return unsettled;
+    }
+
+    int room() {
+        return putBytes >= MAX_PUT_BYTES ? 0 : limit - (int) (next - first);
+    }
+
+    boolean holds(long seq) {
+        return seq >= first && seq < next;
+    }
+
+    Slot slot(long seq) {
+        return slots[(int) seq & (slots.length - 1)];
+    }
+
+    void add(@Nullable Payload value, long timeoutNanos, Callback callback, long nowNanos) {
+        if (next - first == slots.length) {
+            grow();
+        }
+        Slot slot = slot(next++);
+        slot.value = value;
+        slot.callback = callback;
+        slot.submittedNanos = nowNanos;
+        slot.timeoutNanos = timeoutNanos;
+        slot.unsent = true;
+        slot.settled = false;
+        slot.toldUnknown = false;
+        slot.released = false;
+        unsent++;
+        unsettled++;
+        putBytes += value == null ? 0 : value.bytes().size();
+    }
+
+    void settle(Slot slot) {
+        if (slot.unsent) {
+            slot.unsent = false;
+            unsent--;
+        }
+        slot.settled = true;
+        unsettled--;
+        if (slot.value != null) {
+            putBytes -= slot.value.bytes().size();
+            slot.value = null;
+        }
+    }
+
+    void release(Slot slot) {
+        slot.released = true;
+        while (first < next && slot(first).released) {
+            first++;
+        }
+    }
+
+    /** Frees the newest {@code seq}, which the cluster did not use up. Its slot must be settled. */
+    void retractNewest() {
+        next--;
+        sendFrom = Math.min(sendFrom, next);
+    }
+
+    void sendAgain(long seq) {
+        Slot slot = slot(seq);
+        if (!slot.settled && !slot.unsent) {
+            slot.unsent = true;
+            unsent++;
+            sendFrom = Math.min(sendFrom, seq);
+        }
+    }
+
+    /** Moves unsent operations into {@code request}, as many as fit one message, and returns how many. */
+    int fill(Request.Builder request, long nowNanos) {
+        int count = 0;
+        long bytes = 0;
+        sendFrom = Math.max(sendFrom, first);
+        while (sendFrom < next && bytes < MESSAGE_BYTES) {
+            Slot head = slot(sendFrom);
+            if (!head.unsent) {
+                sendFrom++;
+                continue;
+            }
+            long start = sendFrom;
+            long headMillis = remainingMillis(head, nowNanos);
+            long timeoutMillis = headMillis;
+            Puts.Builder puts = head.value == null ? null : Puts.newBuilder().setOpaque(head.value.opaque());
+            for (; sendFrom < next && bytes < MESSAGE_BYTES; sendFrom++) {
+                Slot slot = slot(sendFrom);
+                long millis = remainingMillis(slot, nowNanos);
+                if (!slot.unsent || !alike(millis, headMillis)) {
+                    break;
+                }
+                if (puts != null && slot.value != null) {
+                    if (slot.value.opaque() != puts.getOpaque()) {
+                        break;
+                    }
+                    puts.addValues(slot.value.bytes());
+                    bytes += slot.value.bytes().size();
+                }
+                timeoutMillis = Math.max(timeoutMillis, millis);
+                slot.unsent = false;
+            }
+            addRun(request, puts, start, (int) (sendFrom - start), timeoutMillis);
+            count += (int) (sendFrom - start);
+        }
+        unsent -= count;
+        return count;
+    }
+
+    private static void addRun(
+            Request.Builder request, Puts.@Nullable Builder puts, long firstSeq, int count, long timeoutMillis) {
+        if (puts != null) {
+            if (timeoutMillis != NO_TIMEOUT) {
+                puts.setTimeoutMs((int) timeoutMillis);
+            }
+            request.addPuts(puts.setFirstSeq(firstSeq));
+            return;
+        }
+        Takes.Builder takes = Takes.newBuilder().setFirstSeq(firstSeq).setCount(count);
+        if (timeoutMillis != NO_TIMEOUT) {
+            takes.setTimeoutMs((int) timeoutMillis);
+        }
+        request.addTakes(takes);
+    }
+
+    private static boolean alike(long millis, long otherMillis) {
+        return (millis == NO_TIMEOUT) == (otherMillis == NO_TIMEOUT)
+                && Math.abs(millis - otherMillis) <= TIMEOUT_SLACK_MILLIS;
+    }
+
+    /** The cluster times each arrival afresh, so a repeat carries only what is left. */
+    private static long remainingMillis(Slot slot, long nowNanos) {
+        if (slot.timeoutNanos == NO_TIMEOUT) {
+            return NO_TIMEOUT;
+        }
+        long leftNanos = -slot.overdueNanos(nowNanos);
+        return leftNanos <= 0 ? 0 : Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(leftNanos) + 1);
+    }
+
+    private void grow() {
+        Slot[] larger = new Slot[slots.length * 2];
+        for (long seq = first; seq < next; seq++) {
+            larger[(int) seq & (larger.length - 1)] = slot(seq);
+        }
+        Arrays.setAll(larger, i -> larger[i] == null ? new Slot() : larger[i]);
+        slots = larger;
+    }
+}
