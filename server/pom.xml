@@ -17,8 +17,16 @@
       <artifactId>tidelock-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-treo</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -60,4 +68,15 @@
       <scope>runtime</scope>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>console/src</directory>
+        <targetPath>console</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,13 +1,54 @@
 package dev.tidelock.server;
 
+import com.google.common.base.Throwables;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import dev.tidelock.cluster.Member;
+import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.replication.TransportOptions;
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.Network;
+import dev.tidelock.server.grpc.GrpcServer;
+import dev.tidelock.server.http.HttpServer;
+import dev.tidelock.server.http.Routes;
+import dev.tidelock.server.metrics.Metrics;
+import dev.tidelock.server.ports.Forwarder;
+import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.security.Gatekeeper;
+import dev.tidelock.server.security.ServerCredentials;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One running server: its share of the cluster, and the gRPC and HTTP doors to it. */
 public final class TidelockServer implements AutoCloseable {
-    private final ServerConfig config;
+    private static final Logger LOG = LoggerFactory.getLogger(TidelockServer.class);
 
-    private TidelockServer(ServerConfig config) {
+    private final ServerConfig config;
+    private final Member member;
+    private final Closer parts;
+
+    /** Starts the server's share of the cluster. */
+    @FunctionalInterface
+    interface MemberFactory {
+        Member start(MemberConfig config) throws IOException;
+    }
+
+    @FunctionalInterface
+    private interface Listener {
+        Closeable start() throws IOException;
+    }
+
+    private TidelockServer(ServerConfig config, Member member, Closer parts) {
         this.config = config;
+        this.member = member;
+        this.parts = parts;
     }
 
     /**
@@ -16,17 +57,107 @@ public final class TidelockServer implements AutoCloseable {
      * @throws IllegalArgumentException if the settings are wrong or unsafe, with a message for people
      * @throws IOException if an address or the data folder cannot be used, likewise
      */
-    @SuppressWarnings("DoNotCallSuggester")
     public static TidelockServer start(ServerConfig config) throws IOException {
-        throw new UnsupportedOperationException(
-                "cannot run " + new TidelockServer(config).config().id() + " yet");
+        return start(config, Member::start);
+    }
+
+    static TidelockServer start(ServerConfig config, MemberFactory members) throws IOException {
+        Addresses addresses = Addresses.of(config);
+        ServerCredentials credentials =
+                config.credentials() == null ? null : new ServerCredentials(config.credentials());
+        if (credentials != null) {
+            credentials.check(config.advertisedHost());
+        }
+        Gatekeeper gatekeeper = Gatekeeper.of(credentials);
+        Closer parts = Closer.create();
+        try {
+            var network = new Network();
+            parts.register(network::close);
+            // The listeners close after the member has handed over its shards, so that clients are told where to go.
+            Closer listeners = parts.register(Closer.create());
+            Member member = members.start(memberConfig(config, addresses, credentials));
+            parts.register(member::close);
+
+            var admin = new AdminApi(member.admin());
+            listeners.register(admin::close);
+            var metrics = new Metrics(member::readings, () -> member.health().ready());
+            var ports = new Ports(member, metrics);
+            var forwarder = new Forwarder(ports, member, network.threads());
+            var routes = new Routes(config.advertisedHost(), gatekeeper, forwarder, admin, metrics, member::health);
+            listeners.register(listen(
+                    config.listen(),
+                    () -> GrpcServer.start(addresses.grpc(), credentials, network, gatekeeper, ports, admin, metrics)));
+            listeners.register(listen(
+                    config.http(),
+                    () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));
+            Server self = member.self();
+            LOG.info(
+                    "Server {} at site {} listens on {} (gRPC) and {}",
+                    self.id(),
+                    self.site(),
+                    self.address(),
+                    self.http());
+            return new TidelockServer(config, member, parts);
+        } catch (IOException | RuntimeException e) {
+            parts.close();
+            throw e;
+        }
     }
 
     public ServerConfig config() {
         return config;
     }
 
-    /** Stops the server and keeps its data. */
+    /** Completes, with the reason, if the server can go on no longer. It should then be closed. */
+    public CompletableFuture<String> stopped() {
+        return member.stopped();
+    }
+
+    Member member() {
+        return member;
+    }
+
+    /** Hands over the shards that it leads, stops the server and keeps its data. */
     @Override
-    public void close() {}
+    public synchronized void close() {
+        try {
+            parts.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Closeable listen(HostAndPort address, Listener listener) throws IOException {
+        try {
+            return listener.start();
+        } catch (IOException e) {
+            throw new IOException(
+                    "cannot listen on " + address + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+    }
+
+    private static MemberConfig memberConfig(
+            ServerConfig config, Addresses addresses, @Nullable ServerCredentials credentials) {
+        var self = new Server(
+                config.id(),
+                config.site(),
+                config.machine(),
+                config.advertised(config.listen()),
+                config.httpUrl(),
+                config.advertised(config.peer()));
+        return new MemberConfig(
+                self,
+                config.dataDirectory(),
+                addresses.peer(),
+                config.seeds().isEmpty() ? List.of(self.peer()) : config.seeds(),
+                config.expectedServers(),
+                credentials == null
+                        ? null
+                        : new TransportOptions.Tls(
+                                credentials.authorityCertificate(), credentials.certificate(), credentials.key()),
+                config.proxy() == null ? null : Addresses.resolve(config.proxy()),
+                MemberConfig.Timing.DEFAULT.withReplaceAfter(config.replaceAfter()));
+    }
 }

@@ -29,6 +29,10 @@ public record Grants(List<String> clients, List<String> put, List<String> take, 
         return anyMatches(operation == Operation.PUT ? put : take, port);
     }
 
+    public boolean allowsEither(String port) {
+        return allows(Operation.PUT, port) || allows(Operation.TAKE, port);
+    }
+
     /** Whether a pattern covers every port that the connector could have, or names the connector. */
     public boolean administers(String connector) {
         return anyMatches(admin, connector + "/*") || anyMatches(admin, connector);

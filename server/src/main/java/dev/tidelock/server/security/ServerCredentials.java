@@ -1,6 +1,10 @@
 package dev.tidelock.server.security;
 
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The folder that {@link Authority#issueServer} makes for one server. It holds nothing that can sign a token. */
 public record ServerCredentials(Path directory) {
@@ -21,5 +25,24 @@ public record ServerCredentials(Path directory) {
 
     public Path revoked() {
         return directory.resolve(REVOKED);
+    }
+
+    /** The settings of a listener for clients, who show a token and no certificate. */
+    public SslContextBuilder tls() {
+        return SslContextBuilder.forServer(certificate().toFile(), key().toFile());
+    }
+
+    /** Checks that the files are there, and that clients who are sent to {@code host} will accept the certificate. */
+    public void check(String host) throws IOException {
+        for (Path file : List.of(authorityCertificate(), certificate(), key())) {
+            if (!Files.isReadable(file)) {
+                throw new IOException("cannot read " + file
+                        + "; a server's credentials are a folder under servers/ made by `tidelock credentials`");
+            }
+        }
+        if (!Authority.isFor(PemFiles.readCertificate(certificate()), host)) {
+            throw new IOException(certificate() + " is not for '" + host
+                    + "', the host that this server gives its clients; issue it again with that host");
+        }
     }
 }

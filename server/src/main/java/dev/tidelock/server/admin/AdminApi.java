@@ -1,0 +1,152 @@
+package dev.tidelock.server.admin;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Why;
+import dev.tidelock.model.Json;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.NearName;
+import dev.tidelock.server.security.Grants;
+import dev.tidelock.server.security.Pass;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The administrative methods as JSON in and out, with the right that each needs. Both gRPC and HTTP serve them. */
+public final class AdminApi implements AutoCloseable {
+    /** The largest request, which is a deploy. */
+    public static final int REQUEST_BYTES = 64 << 20;
+
+    private static final int CALLS_AT_ONCE = 512;
+
+    private final ClusterAdmin cluster;
+    private final Map<String, Method<?>> methods;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Semaphore room = new Semaphore(CALLS_AT_ONCE);
+
+    private record Method<T extends Record>(Class<T> type, BiFunction<T, Grants, Object> body) {
+        ByteString call(ByteString json, Grants grants) {
+            return Json.write(body.apply(AdminJson.read(json, type), grants));
+        }
+    }
+
+    public AdminApi(ClusterAdmin cluster) {
+        this.cluster = cluster;
+        methods = Map.of(
+                "deploy", onConnector(Deploy.class, Deploy::name, cluster::deploy),
+                "undeploy", onConnector(Undeploy.class, Undeploy::name, cluster::undeploy),
+                "inspect", onConnector(Inspect.class, Inspect::connector, cluster::inspect),
+                "describe", onConnector(Describe.class, Describe::connector, cluster::describe),
+                "status", new Method<>(Status.class, this::status),
+                "why", new Method<>(Why.class, this::why),
+                "drain", onCluster(Membership.Drain.class, cluster::drain),
+                "remove", onCluster(Membership.Remove.class, cluster::remove),
+                "recover", onCluster(Membership.Recover.class, cluster::recover));
+    }
+
+    public Set<String> methods() {
+        return methods.keySet();
+    }
+
+    public CompletableFuture<ByteString> call(String name, ByteString json, Pass pass) {
+        return offThread(() -> {
+            Method<?> method = methods.get(name);
+            if (method == null) {
+                throw Failure.NOT_FOUND.because("there is no such method" + NearName.hint(name, methods().stream()));
+            }
+            return method.call(json, pass.grants());
+        });
+    }
+
+    /** Tells the listener, on any thread, of a connector's steps. The result gives the means to stop. */
+    CompletableFuture<Runnable> trace(Trace trace, Pass pass, Consumer<Trace.Step> listener) {
+        return offThread(() -> {
+            requireAdmin(pass.grants(), trace.connector());
+            return cluster.trace(trace, listener);
+        });
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private <T> CompletableFuture<T> offThread(Supplier<T> work) {
+        if (!room.tryAcquire()) {
+            return CompletableFuture.failedFuture(Failure.TOO_MANY.because(
+                    "this server is busy with " + CALLS_AT_ONCE + " administrative calls; try again later"));
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return work.get();
+                    } finally {
+                        room.release();
+                    }
+                },
+                threads);
+    }
+
+    /** Whoever administers anything sees the servers, and the connectors that are theirs. */
+    private Status.Reply status(Status request, Grants grants) {
+        if (request.connector() != null) {
+            requireAdmin(grants, request.connector());
+        } else if (grants.admin().isEmpty()) {
+            throw Failure.FORBIDDEN.because("the token has no admin right");
+        }
+        Status.Reply all = cluster.status(request);
+        return new Status.Reply(
+                all.servers(),
+                all.underReplicated(),
+                all.unavailable(),
+                all.catalog(),
+                all.shards(),
+                all.connectors().stream()
+                        .filter(connector -> grants.administers(connector.name()))
+                        .toList());
+    }
+
+    private Why.Reply why(Why request, Grants grants) {
+        if (!grants.allowsEither(request.port())) {
+            requireAdmin(grants, request.port().split("/", 2)[0]);
+        }
+        return cluster.why(request);
+    }
+
+    private static <T extends Record> Method<T> onConnector(
+            Class<T> type, Function<T, String> connector, Function<T, Object> body) {
+        return new Method<>(type, (request, grants) -> {
+            requireAdmin(grants, connector.apply(request));
+            return body.apply(request);
+        });
+    }
+
+    private static <T extends Record> Method<T> onCluster(Class<T> type, Function<T, Object> body) {
+        return new Method<>(type, (request, grants) -> {
+            if (!grants.administersCluster()) {
+                throw Failure.FORBIDDEN.because("only a token with the admin right '*' may change the servers");
+            }
+            return body.apply(request);
+        });
+    }
+
+    private static void requireAdmin(Grants grants, String connector) {
+        if (!grants.administers(connector)) {
+            throw Failure.FORBIDDEN.because("the token has no admin right on the connector '" + connector + "'");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tidelock.server.api;
+
+import dev.tidelock.cluster.ClusterException;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A request that the server turns down, with a message for people. */
+public final class ApiException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+    private static final Logger LOG = LoggerFactory.getLogger(ApiException.class);
+
+    private final Failure failure;
+
+    public ApiException(Failure failure, String message) {
+        super(message, null, false, false);
+        this.failure = failure;
+    }
+
+    /** What to tell a client about anything thrown while serving it. What is not expected is logged as a bug. */
+    public static ApiException from(Throwable thrown) {
+        return switch (thrown) {
+            case ApiException known -> known;
+            case CompletionException wrapper when wrapper.getCause() != null -> from(wrapper.getCause());
+            case ClusterException cluster ->
+                new ApiException(failureOf(cluster.kind()), String.valueOf(cluster.getMessage()));
+            default -> {
+                LOG.error("A request failed because of a bug", thrown);
+                yield new ApiException(Failure.INTERNAL, "the server failed; its log has the cause");
+            }
+        };
+    }
+
+    public Failure failure() {
+        return failure;
+    }
+
+    @Override
+    public String getMessage() {
+        return String.valueOf(super.getMessage());
+    }
+
+    private static Failure failureOf(ClusterException.Kind kind) {
+        return switch (kind) {
+            case BAD_REQUEST -> Failure.BAD_REQUEST;
+            case NOT_FOUND -> Failure.NOT_FOUND;
+            case REFUSED -> Failure.REFUSED;
+            case UNAVAILABLE -> Failure.UNAVAILABLE;
+        };
+    }
+}

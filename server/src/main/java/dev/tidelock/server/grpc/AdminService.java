@@ -1,0 +1,106 @@
+package dev.tidelock.server.grpc;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.AdminGrpc;
+import dev.tidelock.client.proto.AdminReply;
+import dev.tidelock.client.proto.AdminRequest;
+import dev.tidelock.client.proto.TraceRequest;
+import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.admin.TraceFeed;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Network;
+import dev.tidelock.server.security.Gatekeeper;
+import dev.tidelock.server.security.Pass;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import org.apache.commons.lang3.StringUtils;
+
+/** {@code Admin} over gRPC. As its own interceptor, it checks the token before any request is read. */
+final class AdminService extends AdminGrpc.AdminImplBase implements ServerInterceptor {
+    private static final Context.Key<Pass> PASS = Context.key("pass");
+    // A description travels percent-encoded in a header, and clients accept 8 KiB of headers.
+    private static final int MESSAGE_LENGTH = 2000;
+
+    private final AdminApi admin;
+    private final Gatekeeper gatekeeper;
+    private final Network network;
+
+    AdminService(AdminApi admin, Gatekeeper gatekeeper, Network network) {
+        this.admin = admin;
+        this.gatekeeper = gatekeeper;
+        this.network = network;
+    }
+
+    @Override
+    public <Q, A> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+        try {
+            Pass pass = gatekeeper.admit(headers.get(GrpcServer.AUTHORIZATION));
+            return Contexts.interceptCall(Context.current().withValue(PASS, pass), call, headers, next);
+        } catch (ApiException e) {
+            call.close(status(e), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+    }
+
+    @Override
+    public void call(AdminRequest request, StreamObserver<AdminReply> replies) {
+        // With a handler set, a reply to a cancelled call is dropped instead of thrown.
+        ((ServerCallStreamObserver<AdminReply>) replies).setOnCancelHandler(() -> {});
+        var _ = admin.call(request.getMethod(), request.getJsonBytes(), PASS.get())
+                .whenCompleteAsync(
+                        (json, thrown) -> {
+                            if (thrown == null) {
+                                replies.onNext(reply(json));
+                                replies.onCompleted();
+                            } else {
+                                replies.onError(
+                                        status(ApiException.from(thrown)).asException());
+                            }
+                        },
+                        network.current());
+    }
+
+    @Override
+    public void trace(TraceRequest request, StreamObserver<AdminReply> observer) {
+        var replies = (ServerCallStreamObserver<AdminReply>) observer;
+        var feed = new TraceFeed(
+                admin, new Trace(request.getConnector()), PASS.get(), network.current(), new TraceFeed.Reader() {
+                    @Override
+                    public void started() {}
+
+                    @Override
+                    public boolean hasRoom() {
+                        return replies.isReady();
+                    }
+
+                    @Override
+                    public void step(ByteString json) {
+                        replies.onNext(reply(json));
+                    }
+
+                    @Override
+                    public void failed(ApiException cause) {
+                        replies.onError(status(cause).asException());
+                    }
+                });
+        replies.setOnReadyThreshold(1 << 20);
+        replies.setOnCancelHandler(feed::stop);
+    }
+
+    private static AdminReply reply(ByteString json) {
+        return AdminReply.newBuilder().setJsonBytes(json).build();
+    }
+
+    private static Status status(ApiException e) {
+        return e.failure().status(StringUtils.abbreviate(e.getMessage(), MESSAGE_LENGTH));
+    }
+}

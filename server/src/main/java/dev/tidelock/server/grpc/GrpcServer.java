@@ -1,0 +1,102 @@
+package dev.tidelock.server.grpc;
+
+import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.Network;
+import dev.tidelock.server.metrics.Metrics;
+import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.security.Gatekeeper;
+import dev.tidelock.server.security.ServerCredentials;
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code Ports} and {@code Admin}. Calls run on the network threads, and never block them. */
+public final class GrpcServer implements Closeable {
+    static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    // A fixed window bounds what a paused stream holds, and saves the pings by which gRPC would tune it.
+    private static final int WINDOW_BYTES = 2 << 20;
+    private static final int STREAMS_PER_CONNECTION = 16_384;
+    // Finds a client that has vanished without closing, so that its takes stop waiting.
+    private static final long KEEPALIVE_SECONDS = 10;
+
+    // It would print a stack trace for each client that speaks the wrong protocol. The field keeps the setting alive.
+    private static final Logger CONNECTION_LOG = Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
+
+    static {
+        CONNECTION_LOG.setLevel(Level.WARNING);
+    }
+
+    private final Server server;
+
+    private GrpcServer(Server server) {
+        this.server = server;
+    }
+
+    public static GrpcServer start(
+            InetSocketAddress address,
+            @Nullable ServerCredentials credentials,
+            Network network,
+            Gatekeeper gatekeeper,
+            Ports ports,
+            AdminApi admin,
+            Metrics metrics)
+            throws IOException {
+        var session = PortsGrpc.getSessionMethod();
+        var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
+                .addMethod(
+                        session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
+                                .build(),
+                        (call, headers) -> {
+                            var stream = new PortStream(call, ports, metrics, network.current());
+                            stream.start(() -> gatekeeper.admit(headers.get(AUTHORIZATION)));
+                            return stream;
+                        })
+                .build();
+        var adminService = new AdminService(admin, gatekeeper, network);
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
+                .bossEventLoopGroup(network.threads())
+                .workerEventLoopGroup(network.threads())
+                .channelType(network.channelType())
+                .directExecutor()
+                .flowControlWindow(WINDOW_BYTES)
+                .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION)
+                .maxInboundMessageSize(AdminApi.REQUEST_BYTES)
+                // The size of a compressed request would not be known before it is decoded.
+                .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addService(portsService)
+                .addService(ServerInterceptors.intercept(adminService, adminService));
+        if (credentials != null) {
+            builder.sslContext(GrpcSslContexts.configure(credentials.tls()).build());
+        }
+        return new GrpcServer(builder.build().start());
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+        try {
+            server.awaitTermination(2, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package dev.tidelock.server.grpc;
+
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.metrics.Metrics;
+import dev.tidelock.server.ports.Batch;
+import dev.tidelock.server.ports.PortClient;
+import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.ports.ShardSession;
+import dev.tidelock.server.security.Pass;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code Ports.Session} stream. Everything here runs on its connection's thread.
+ *
+ * <p>The next request is read only when the client has taken in its responses and the shard has room. Until then,
+ * HTTP/2 flow control holds the client back.
+ */
+final class PortStream extends ServerCall.Listener<Request> {
+    /** How much one stream may queue for the shard before it lets the shard catch up. */
+    private static final int STRIDE_BYTES = 4 << 20;
+
+    private static final int UNSENT_BYTES = 256 << 10;
+    private static final long HEARTBEAT_MILLIS = 100;
+
+    private final ServerCall<Request, Response> call;
+    private final Ports ports;
+    private final Metrics metrics;
+    private final EventExecutor thread;
+    // Responses refer to values that the shard keeps anyway, so they cost little until they are encoded.
+    private final ArrayDeque<Response> unsent = new ArrayDeque<>(2);
+
+    private @Nullable Pass pass;
+    private @Nullable PortClient client;
+    private @Nullable ShardSession session;
+    private @Nullable Future<?> heartbeat;
+    private long strideBytes;
+    private boolean awaitingReader;
+    private boolean ending;
+    private boolean ended;
+
+    PortStream(ServerCall<Request, Response> call, Ports ports, Metrics metrics, EventExecutor thread) {
+        this.call = call;
+        this.ports = ports;
+        this.metrics = metrics;
+        this.thread = thread;
+    }
+
+    void start(Supplier<Pass> admission) {
+        metrics.streamOpened();
+        call.setOnReadyThreshold(UNSENT_BYTES);
+        call.sendHeaders(new Metadata());
+        try {
+            pass = admission.get();
+            call.request(1);
+        } catch (ApiException e) {
+            fail(e);
+        }
+    }
+
+    @Override
+    public void onMessage(Request request) {
+        if (ending || pass == null) {
+            return;
+        }
+        try {
+            var grants = pass.grants();
+            RequestMarshaller.requireWithinLimit(request);
+            if (client == null) {
+                open(PortClient.admit(requireOpen(request), grants), request);
+            } else if (request.hasOpen()) {
+                throw Failure.BAD_REQUEST.because("only the first request of a stream may have `open`");
+            } else if (session != null) {
+                serve(session, new Batch(request, client));
+            }
+        } catch (ApiException e) {
+            fail(e);
+        }
+    }
+
+    private static Open requireOpen(Request request) {
+        if (!request.hasOpen()) {
+            throw Failure.BAD_REQUEST.because("the first request of a stream must have `open`");
+        }
+        return request.getOpen();
+    }
+
+    private void open(PortClient admitted, Request request) {
+        client = admitted;
+        var first = new Batch(request, admitted);
+        startHeartbeat();
+        var _ = ports.locate(admitted)
+                .whenCompleteAsync(
+                        (route, thrown) -> {
+                            stopHeartbeat();
+                            if (thrown != null) {
+                                fail(thrown);
+                            } else if (!ending) {
+                                attach(admitted, route, first);
+                            }
+                        },
+                        thread);
+    }
+
+    private void attach(PortClient admitted, Route route, Batch first) {
+        session = ports.open(admitted, route, thread, this::send);
+        if (session == null) {
+            send(Response.newBuilder()
+                    .setRedirect(ports.redirect(route.shard()))
+                    .build());
+        } else {
+            serve(session, first);
+        }
+    }
+
+    private void serve(ShardSession shard, Batch batch) {
+        boolean ping = batch.request().getPing();
+        if (ping || !batch.isEmpty()) {
+            shard.submit(batch);
+            strideBytes += batch.bytes();
+        }
+        if (ping || !batch.rejected().isEmpty()) {
+            send(Response.newBuilder().addAllNotCompleted(batch.rejected()).build());
+        }
+        if (strideBytes > STRIDE_BYTES || shard.shardIsFull()) {
+            awaitShard(shard);
+        } else {
+            readNext();
+        }
+    }
+
+    private void awaitShard(ShardSession shard) {
+        if (shard.shardIsFull()) {
+            metrics.pausedForShard();
+        }
+        strideBytes = 0;
+        startHeartbeat();
+        shard.whenDrained(() -> {
+            stopHeartbeat();
+            readNext();
+        });
+    }
+
+    private void readNext() {
+        if (ending) {
+            return;
+        }
+        awaitingReader = !unsent.isEmpty();
+        if (awaitingReader) {
+            metrics.pausedForReader();
+        } else {
+            call.request(1);
+        }
+    }
+
+    /** Pings go unread while the stream waits, and the client must not take that for a dead server. */
+    private void startHeartbeat() {
+        if (!ending) {
+            heartbeat = thread.scheduleWithFixedDelay(
+                    () -> {
+                        if (unsent.isEmpty()) {
+                            send(Response.getDefaultInstance());
+                        }
+                    },
+                    HEARTBEAT_MILLIS,
+                    HEARTBEAT_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void stopHeartbeat() {
+        if (heartbeat != null) {
+            heartbeat.cancel(false);
+        }
+    }
+
+    private void fail(Throwable cause) {
+        send(ShardSession.lastResponse(cause));
+    }
+
+    private void send(Response response) {
+        if (ending) {
+            return;
+        }
+        unsent.add(response);
+        if (response.hasRedirect()) {
+            metrics.redirected();
+        }
+        if (response.hasRedirect() || response.hasError()) {
+            withdraw();
+        }
+        onReady();
+    }
+
+    @Override
+    public void onReady() {
+        while (!ended && !unsent.isEmpty() && call.isReady()) {
+            call.sendMessage(unsent.remove());
+        }
+        if (ended || !unsent.isEmpty()) {
+            return;
+        }
+        if (ending) {
+            ended = true;
+            call.close(Status.OK, new Metadata());
+        } else if (awaitingReader) {
+            readNext();
+        }
+    }
+
+    @Override
+    public void onHalfClose() {
+        withdraw();
+        onReady();
+    }
+
+    @Override
+    public void onCancel() {
+        onComplete();
+    }
+
+    @Override
+    public void onComplete() {
+        ended = true;
+        unsent.clear();
+        withdraw();
+        metrics.streamClosed();
+    }
+
+    private void withdraw() {
+        ending = true;
+        stopHeartbeat();
+        if (session != null) {
+            session.close();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tidelock.server.http;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Failure;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.CompletableFuture;
+
+/** One request as it arrives. Once it is turned down it can be answered at once, and the rest of its body is dropped. */
+final class Arrival {
+    private final BodyBudget budget;
+    private Endpoint endpoint;
+    private ByteString body = ByteString.EMPTY;
+    private boolean complete;
+    private boolean malformed;
+
+    Arrival(HttpRequest head, Routes routes, BodyBudget budget) {
+        this.budget = budget;
+        try {
+            requireWellFormed(head);
+            endpoint = routes.find(head);
+            requireAtMost(HttpUtil.getContentLength(head, 0L));
+        } catch (RuntimeException e) {
+            endpoint = turnDown(e);
+        }
+    }
+
+    void add(HttpContent piece) {
+        if (complete) {
+            return;
+        }
+        try {
+            requireWellFormed(piece);
+            int bytes = piece.content().readableBytes();
+            requireAtMost((long) body.size() + bytes);
+            if (bytes > 0 && !budget.tryHold(bytes)) {
+                throw Failure.TOO_MANY.because("this server holds too many requests; send it again later");
+            }
+            body = body.concat(ByteString.copyFrom(piece.content().nioBuffer()));
+            complete = piece instanceof LastHttpContent;
+        } catch (ApiException e) {
+            endpoint = turnDown(e);
+        }
+    }
+
+    boolean isComplete() {
+        return complete;
+    }
+
+    /** Whether nothing after this request can be read. */
+    boolean isMalformed() {
+        return malformed;
+    }
+
+    CompletableFuture<? extends Reply> answer(EventExecutor thread) {
+        try {
+            return endpoint.handler().answer(body, thread);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    void release() {
+        budget.release(body.size());
+        body = ByteString.EMPTY;
+    }
+
+    private Endpoint turnDown(RuntimeException cause) {
+        complete = true;
+        release();
+        return Endpoint.answering(Reply.error(ApiException.from(cause)));
+    }
+
+    private void requireWellFormed(HttpObject part) {
+        if (part.decoderResult().isFailure()) {
+            malformed = true;
+            throw Failure.BAD_REQUEST.because("the request is not HTTP/1.1: "
+                    + part.decoderResult().cause().getMessage());
+        }
+    }
+
+    private void requireAtMost(long bytes) {
+        if (bytes > endpoint.bodyBytes()) {
+            throw Failure.TOO_LARGE.because("the body is over the limit of " + endpoint.bodyBytes() + " bytes");
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package dev.tidelock.server.http;
+
+import com.google.protobuf.ByteString;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What will answer a request whose headers have been accepted.
+ *
+ * @param bodyBytes the largest body that it takes
+ */
+record Endpoint(int bodyBytes, Handler handler) {
+    /** It is called on the connection's thread, and its result is cancelled there if the connection closes. */
+    @FunctionalInterface
+    interface Handler {
+        CompletableFuture<? extends Reply> answer(ByteString body, EventExecutor thread);
+    }
+
+    static Endpoint answering(Reply reply) {
+        return new Endpoint(0, (_, _) -> CompletableFuture.completedFuture(reply));
+    }
+}

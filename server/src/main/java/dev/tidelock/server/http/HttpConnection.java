@@ -1,0 +1,191 @@
+package dev.tidelock.server.http;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.admin.TraceFeed;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.metrics.Metrics;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One HTTP connection. Its requests are answered one at a time, in order, and withdrawn when it closes. */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final int PIPELINED_REQUESTS = 32;
+    private static final String PAGE_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+            + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " require-trusted-types-for 'script'";
+
+    private final Routes routes;
+    private final BodyBudget budget;
+    private final AdminApi admin;
+    private final Metrics metrics;
+    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(2);
+
+    private @Nullable Arrival arriving;
+    private @Nullable CompletableFuture<? extends Reply> answering;
+    private @Nullable TraceFeed feed;
+
+    HttpConnection(Routes routes, BodyBudget budget, AdminApi admin, Metrics metrics) {
+        this.routes = routes;
+        this.budget = budget;
+        this.admin = admin;
+        this.metrics = metrics;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (part instanceof HttpRequest head) {
+            arriving = new Arrival(head, routes, budget);
+            arrivals.add(arriving);
+        }
+        if (part instanceof HttpContent piece && arriving != null) {
+            arriving.add(piece);
+        }
+        answerNext(context);
+    }
+
+    private void answerNext(ChannelHandlerContext context) {
+        // Reading goes on while a request waits, since that is how a closed connection is noticed.
+        context.channel().config().setAutoRead(arrivals.size() < PIPELINED_REQUESTS);
+        Arrival next = arrivals.peek();
+        if (answering != null
+                || next == null
+                || !next.isComplete()
+                || !context.channel().isActive()) {
+            return;
+        }
+        answering = next.answer(context.executor());
+        var _ = answering.whenCompleteAsync(
+                (reply, thrown) -> {
+                    if (context.channel().isActive()) {
+                        send(context, thrown == null ? reply : Reply.error(ApiException.from(thrown)));
+                    }
+                },
+                context.executor());
+    }
+
+    private void send(ChannelHandlerContext context, Reply reply) {
+        switch (reply) {
+            case Reply.Whole whole -> sendWhole(context, whole);
+            case Reply.Steps steps ->
+                feed = new TraceFeed(admin, steps.request(), steps.pass(), context.executor(), new StepLines(context));
+        }
+    }
+
+    private void sendWhole(ChannelHandlerContext context, Reply.Whole reply) {
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(reply.status()),
+                Unpooled.wrappedBuffer(reply.body().toByteArray()));
+        describe(response, reply.contentType());
+        HttpUtil.setContentLength(response, reply.body().size());
+        Arrival answered = arrivals.remove();
+        answered.release();
+        HttpUtil.setKeepAlive(response, !answered.isMalformed());
+        // The next request waits for this write, so a client that never reads is held to one response.
+        context.writeAndFlush(response).addListener(_ -> {
+            answering = null;
+            answerNext(context);
+        });
+    }
+
+    private void describe(HttpResponse response, String contentType) {
+        int status = response.status().code();
+        metrics.httpResponse(status);
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set("x-content-type-options", "nosniff");
+        if (contentType.startsWith("text/html") || contentType.startsWith("image/")) {
+            response.headers().set(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
+        }
+        if (status == HttpResponseStatus.UNAUTHORIZED.code()) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (answering != null) {
+            answering.cancel(false);
+        }
+        if (feed != null) {
+            feed.stop();
+        }
+        arrivals.forEach(Arrival::release);
+        arrivals.clear();
+        arriving = null;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && answering == null) {
+            var _ = context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // Resets and failed handshakes are the client's affair, and would flood the log.
+        LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+        var _ = context.close();
+    }
+
+    /** Writes a trace as JSON Lines. */
+    private final class StepLines implements TraceFeed.Reader {
+        private final ChannelHandlerContext context;
+        private boolean started;
+
+        StepLines(ChannelHandlerContext context) {
+            this.context = context;
+        }
+
+        @Override
+        public void started() {
+            started = true;
+            var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            describe(response, "application/jsonl");
+            HttpUtil.setTransferEncodingChunked(response, true);
+            var _ = context.writeAndFlush(response);
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return context.channel().isWritable();
+        }
+
+        @Override
+        public void step(ByteString json) {
+            var _ = context.writeAndFlush(
+                    new DefaultHttpContent(Unpooled.wrappedBuffer(json.toByteArray(), new byte[] {'\n'})));
+        }
+
+        @Override
+        public void failed(ApiException cause) {
+            if (started) {
+                var _ = context.close();
+            } else {
+                sendWhole(context, Reply.error(cause));
+            }
+        }
+    }
+}

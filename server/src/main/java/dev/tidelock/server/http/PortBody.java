@@ -1,0 +1,116 @@
+package dev.tidelock.server.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.NearName;
+import dev.tidelock.server.ports.Batch;
+import dev.tidelock.server.ports.JsonText;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The fields of a request to a port. The value is cut out of the body as it stands, and is never decoded. */
+final class PortBody {
+    private final Map<String, Object> fields = new HashMap<>();
+
+    /** Reads a body that may have only the named fields. */
+    PortBody(ByteString body, List<String> allowed) {
+        byte[] bytes = body.toByteArray();
+        try (JsonParser parser = JsonText.FACTORY.createParser(bytes)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw bad("the body must be a JSON object");
+            }
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                if (!allowed.contains(name)) {
+                    throw bad("there is no field '" + name + "' here" + NearName.hint(name, allowed.stream()));
+                }
+                // Some JSON libraries write null for an option that is not set.
+                if (parser.nextToken() == JsonToken.VALUE_NULL && !name.equals("value")) {
+                    continue;
+                }
+                if (fields.put(name, read(parser, name, bytes)) != null) {
+                    throw bad("the field '" + name + "' is given twice");
+                }
+            }
+            if (parser.nextToken() != null) {
+                throw bad("the body has more than one JSON value");
+            }
+        } catch (JsonProcessingException e) {
+            throw bad("the body is not JSON: " + JsonText.describe(e));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    boolean has(String name) {
+        return fields.containsKey(name);
+    }
+
+    String text(String name) {
+        return (String) required(name);
+    }
+
+    ByteString bytes(String name) {
+        return (ByteString) required(name);
+    }
+
+    long number(String name) {
+        return (Long) required(name);
+    }
+
+    long number(String name, long otherwise) {
+        return has(name) ? number(name) : otherwise;
+    }
+
+    private Object required(String name) {
+        Object value = fields.get(name);
+        if (value == null) {
+            throw bad("the field '" + name + "' is missing");
+        }
+        return value;
+    }
+
+    private static Object read(JsonParser parser, String name, byte[] body) throws IOException {
+        return switch (name) {
+            case "value" -> rawValue(parser, body);
+            case "valueBase64" ->
+                UnsafeByteOperations.unsafeWrap(requireString(parser, name).getBinaryValue());
+            case "port", "client" -> requireString(parser, name).getText();
+            default -> wholeNumber(parser, name);
+        };
+    }
+
+    private static ByteString rawValue(JsonParser parser, byte[] body) throws IOException {
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        return ByteString.copyFrom(body, start, (int) parser.currentLocation().getByteOffset() - start);
+    }
+
+    private static JsonParser requireString(JsonParser parser, String name) {
+        if (parser.currentToken() != JsonToken.VALUE_STRING) {
+            throw bad("the field '" + name + "' must be a string");
+        }
+        return parser;
+    }
+
+    private static long wholeNumber(JsonParser parser, String name) throws IOException {
+        if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT
+                || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                || parser.getLongValue() < 0
+                || parser.getLongValue() > Batch.MAX_SEQ) {
+            throw bad("the field '" + name + "' must be a whole number from 0 to " + Batch.MAX_SEQ);
+        }
+        return parser.getLongValue();
+    }
+
+    private static ApiException bad(String message) {
+        return Failure.BAD_REQUEST.because(message);
+    }
+}

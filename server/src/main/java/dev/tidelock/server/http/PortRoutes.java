@@ -1,0 +1,156 @@
+package dev.tidelock.server.http;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Takes;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.server.api.Cancellable;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.ports.Forwarder;
+import dev.tidelock.server.security.Pass;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The HTTP methods of a port. Each is translated to a request of the gRPC protocol, and its response back. */
+final class PortRoutes {
+    /** Room for the largest value in Base64. */
+    static final int BODY_BYTES = Limits.VALUE_BYTES / 2 * 3;
+
+    private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
+    private static final long KEPT_PER_PAGE = 100;
+    private static final Map<String, Method> METHODS = Map.of(
+            "put", new Method(Call::put, "seq", "done", "value", "valueBase64"),
+            "take", new Method(Call::take, "seq", "done"),
+            "done", new Method(Call::done, "done"),
+            "resume", new Method(Call::resume, "after"),
+            "forget", new Method(Call::forget));
+
+    private final Forwarder forwarder;
+
+    private record Method(Function<Call, CompletableFuture<Reply>> body, List<String> fields) {
+        Method(Function<Call, CompletableFuture<Reply>> body, String... fields) {
+            this(
+                    body,
+                    Stream.concat(Stream.of("port", "client", "timeoutMs"), Stream.of(fields))
+                            .toList());
+        }
+    }
+
+    record Resumed(String operation, long nextSeq, long done, List<Kept> kept) {}
+
+    record Kept(long seq, @JsonUnwrapped Outcome outcome) {}
+
+    PortRoutes(Forwarder forwarder) {
+        this.forwarder = forwarder;
+    }
+
+    static Set<String> methods() {
+        return METHODS.keySet();
+    }
+
+    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, EventExecutor thread) {
+        Method method = Objects.requireNonNull(METHODS.get(name));
+        return method.body().apply(new Call(forwarder, new PortBody(body, method.fields()), pass, thread));
+    }
+
+    private record Call(Forwarder forwarder, PortBody body, Pass pass, EventExecutor thread) {
+        CompletableFuture<Reply> put() {
+            boolean opaque = body.has("valueBase64");
+            if (opaque && body.has("value")) {
+                throw Failure.BAD_REQUEST.because("give either 'value' or 'valueBase64', not both");
+            }
+            return operate(request(false)
+                    .addPuts(Puts.newBuilder()
+                            .setFirstSeq(body.number("seq"))
+                            .addValues(body.bytes(opaque ? "valueBase64" : "value"))
+                            .setOpaque(opaque)));
+        }
+
+        CompletableFuture<Reply> take() {
+            return operate(request(false).addTakes(takes(body.number("seq"), 1)));
+        }
+
+        CompletableFuture<Reply> done() {
+            long done = body.number("done");
+            return Cancellable.map(
+                    carry(request(false).setDone(done).setPing(true)),
+                    response -> Reply.json(
+                            200,
+                            Map.of("done", Math.max(done, response.getOpened().getDone()))));
+        }
+
+        CompletableFuture<Reply> forget() {
+            return Cancellable.recover(
+                    Cancellable.map(carry(request(false).setForget(true)), _ -> forgotten()),
+                    Failure.FORGOTTEN,
+                    _ -> forgotten());
+        }
+
+        CompletableFuture<Reply> resume() {
+            return Cancellable.compose(carry(request(true)), response -> {
+                Opened opened = response.getOpened();
+                long first = Math.max(opened.getDone(), body.number("after", 0)) + 1;
+                long count = opened.getIsPutPort() ? 0 : Math.min(KEPT_PER_PAGE, opened.getNextSeq() - first);
+                if (count <= 0) {
+                    return CompletableFuture.completedFuture(resumed(opened, Response.getDefaultInstance()));
+                }
+                return Cancellable.map(
+                        carry(request(false).addTakes(takes(first, (int) count))), kept -> resumed(opened, kept));
+            });
+        }
+
+        private CompletableFuture<Reply> operate(Request.Builder request) {
+            return Cancellable.recover(
+                    Cancellable.map(
+                            carry(request.setDone(body.number("done", 0))),
+                            response -> reply(Outcome.of(response).firstEntry().getValue())),
+                    Failure.UNAVAILABLE,
+                    cause -> reply(Outcome.unknown(cause.getMessage())));
+        }
+
+        private Request.Builder request(boolean resume) {
+            return Request.newBuilder()
+                    .setOpen(Open.newBuilder()
+                            .setPort(body.text("port"))
+                            .setClient(body.text("client"))
+                            .setResume(resume));
+        }
+
+        private CompletableFuture<Response> carry(Request.Builder request) {
+            long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
+            return forwarder.carry(request.build(), pass.grants(), Duration.ofMillis(timeoutMillis), thread);
+        }
+
+        private static Takes.Builder takes(long firstSeq, int count) {
+            return Takes.newBuilder().setFirstSeq(firstSeq).setCount(count);
+        }
+
+        private static Reply reply(Outcome outcome) {
+            return Reply.json(outcome.status(), outcome);
+        }
+
+        private static Reply forgotten() {
+            return Reply.json(200, Map.of("forgotten", true));
+        }
+
+        private static Reply resumed(Opened opened, Response kept) {
+            List<Kept> outcomes = Outcome.of(kept).entrySet().stream()
+                    .map(entry -> new Kept(entry.getKey(), entry.getValue()))
+                    .toList();
+            String operation = opened.getIsPutPort() ? "put" : "take";
+            return Reply.json(200, new Resumed(operation, opened.getNextSeq(), opened.getDone(), outcomes));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tidelock.server.http;
+
+import dev.tidelock.cluster.Health;
+import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.admin.AdminJson;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.NearName;
+import dev.tidelock.server.metrics.Metrics;
+import dev.tidelock.server.ports.Forwarder;
+import dev.tidelock.server.security.Gatekeeper;
+import dev.tidelock.server.security.Pass;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Picks what answers a request from its headers, so that one that will be turned down is never held in memory. */
+public final class Routes {
+    private static final int SMALL_BODY_BYTES = 64 << 10;
+    private static final Set<HttpMethod> READ = Set.of(HttpMethod.GET, HttpMethod.HEAD);
+    private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
+
+    private final Map<String, Route> routes = new HashMap<>();
+    private final Gatekeeper gatekeeper;
+    private final @Nullable BrowserGuard guard;
+
+    private record Route(Set<HttpMethod> methods, Function<HttpRequest, Endpoint> endpoint) {}
+
+    /** {@code host} is the name that the server gives its clients. */
+    public Routes(
+            String host,
+            Gatekeeper gatekeeper,
+            Forwarder forwarder,
+            AdminApi admin,
+            Metrics metrics,
+            Supplier<Health> health) {
+        this.gatekeeper = gatekeeper;
+        guard = gatekeeper.equals(Gatekeeper.OPEN) ? new BrowserGuard(host) : null;
+
+        for (String path : ConsoleFiles.paths()) {
+            open(path, () -> ConsoleFiles.read(path));
+        }
+        open("/healthz", () -> Reply.json(200, Map.of("healthy", true)));
+        open("/readyz", () -> {
+            Health now = health.get();
+            return Reply.json(now.ready() ? 200 : 503, now);
+        });
+        guarded(
+                "/metrics",
+                READ,
+                _ -> new Endpoint(
+                        0,
+                        (_, _) -> CompletableFuture.supplyAsync(
+                                () -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape()),
+                                Thread::startVirtualThread)));
+
+        var ports = new PortRoutes(forwarder);
+        for (String name : PortRoutes.methods()) {
+            guarded(
+                    "/v1/" + name,
+                    POST,
+                    pass -> new Endpoint(
+                            PortRoutes.BODY_BYTES, (body, thread) -> ports.call(name, body, pass, thread)));
+        }
+        for (String name : admin.methods()) {
+            Set<HttpMethod> methods = name.equals("status") ? Set.of(HttpMethod.GET, HttpMethod.POST) : POST;
+            guarded(
+                    "/v1/" + name,
+                    methods,
+                    pass -> new Endpoint(
+                            name.equals("deploy") ? AdminApi.REQUEST_BYTES : SMALL_BODY_BYTES,
+                            (body, _) -> admin.call(name, body, pass).thenApply(json -> Reply.json(200, json))));
+        }
+        guarded(
+                "/v1/trace",
+                POST,
+                pass -> new Endpoint(
+                        SMALL_BODY_BYTES,
+                        (body, _) -> CompletableFuture.completedFuture(
+                                new Reply.Steps(AdminJson.read(body, Trace.class), pass))));
+    }
+
+    /** Throws {@link dev.tidelock.server.api.ApiException} if the request is turned down. */
+    Endpoint find(HttpRequest request) {
+        if (guard != null) {
+            guard.check(request);
+        }
+        String path = new QueryStringDecoder(request.uri()).rawPath();
+        Route route = routes.get(path);
+        if (route == null) {
+            throw Failure.NOT_FOUND.because(
+                    "there is nothing at '" + path + "'" + NearName.hint(path, routes.keySet().stream()));
+        }
+        if (!route.methods().contains(request.method())) {
+            throw Failure.WRONG_METHOD.because(
+                    path + " takes " + (route.methods().contains(HttpMethod.POST) ? "POST" : "GET"));
+        }
+        return route.endpoint().apply(request);
+    }
+
+    private void open(String path, Supplier<Reply> reply) {
+        routes.put(path, new Route(READ, _ -> Endpoint.answering(reply.get())));
+    }
+
+    private void guarded(String path, Set<HttpMethod> methods, Function<Pass, Endpoint> endpoint) {
+        routes.put(
+                path,
+                new Route(
+                        methods,
+                        request -> endpoint.apply(
+                                gatekeeper.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)))));
+    }
+}

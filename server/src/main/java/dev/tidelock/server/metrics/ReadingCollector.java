@@ -1,0 +1,55 @@
+package dev.tidelock.server.metrics;
+
+import dev.tidelock.cluster.Reading;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Turns the cluster's readings into metrics. */
+final class ReadingCollector implements MultiCollector {
+    private final Supplier<List<Reading>> readings;
+
+    ReadingCollector(Supplier<List<Reading>> readings) {
+        this.readings = readings;
+    }
+
+    @Override
+    public MetricSnapshots collect() {
+        return new MetricSnapshots(
+                readings.get().stream().collect(Collectors.groupingBy(Reading::name)).values().stream()
+                        .map(ReadingCollector::family)
+                        .toList());
+    }
+
+    private static MetricSnapshot family(List<Reading> readings) {
+        Reading first = readings.getFirst();
+        String name = Metrics.PREFIX + first.name();
+        if (first.counter()) {
+            var counter = CounterSnapshot.builder().name(name).help(first.help());
+            for (Reading reading : readings) {
+                counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                        .labels(labels(reading))
+                        .value(reading.value())
+                        .build());
+            }
+            return counter.build();
+        }
+        var gauge = GaugeSnapshot.builder().name(name).help(first.help());
+        for (Reading reading : readings) {
+            gauge.dataPoint(new GaugeSnapshot.GaugeDataPointSnapshot(reading.value(), labels(reading), null));
+        }
+        return gauge.build();
+    }
+
+    private static Labels labels(Reading reading) {
+        Labels.Builder labels = Labels.builder();
+        reading.labels().forEach(labels::label);
+        return labels.build();
+    }
+}

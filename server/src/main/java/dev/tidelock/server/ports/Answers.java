@@ -1,0 +1,210 @@
+package dev.tidelock.server.ports;
+
+import dev.tidelock.client.proto.Completed;
+import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.Leadership;
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.metrics.Metrics;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers what the engine tells one session into one response for each batch of callbacks. It belongs to the shard's
+ * thread, and only collects references: a network thread encodes them.
+ */
+final class Answers implements Caller {
+    /** With one largest value on top, a response stays under the 4 MiB that gRPC clients accept by default. */
+    static final int RESPONSE_BYTES = 1 << 20;
+
+    private static final int BYTES_PER_ANSWER = 32;
+
+    private final Leadership leadership;
+    private final Metrics.Outcomes outcomes;
+    private final List<String> fallbacks;
+    private final Consumer<Response> sink;
+    private final Runnable flush = this::flush;
+
+    private Response.@Nullable Builder response;
+    private int responseBytes;
+    private Completed.@Nullable Builder run;
+    private boolean flushDue;
+    private boolean failed;
+    // A saved `done` rides on the next response. It gets one of its own only if a ping waits for it.
+    private long doneSaved;
+    private long doneReported;
+    private long doneAsked;
+    private long doneAwaited;
+    private long timedSeq;
+    private long timedSinceNanos;
+
+    Answers(Leadership leadership, Metrics.Outcomes outcomes, List<String> fallbacks, Consumer<Response> sink) {
+        this.leadership = leadership;
+        this.outcomes = outcomes;
+        this.fallbacks = fallbacks;
+        this.sink = sink;
+    }
+
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** Notes a batch that is about to reach the engine. */
+    void expect(Batch batch, long arrivedNanos) {
+        doneAsked = Math.max(doneAsked, batch.request().getDone());
+        if (batch.request().getPing()) {
+            doneAwaited = doneAsked;
+            reportAwaitedDone();
+        }
+        if (timedSeq == 0) {
+            timedSeq = batch.firstSeq();
+            timedSinceNanos = arrivedNanos;
+        }
+    }
+
+    @Override
+    public void opened(Operation operation, long nextSeq, long done) {
+        response(0)
+                .setOpened(Opened.newBuilder()
+                        .setIsPutPort(operation == Operation.PUT)
+                        .setNextSeq(nextSeq)
+                        .setDone(done)
+                        .addAllFallbacks(fallbacks));
+    }
+
+    @Override
+    public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
+        Response.Builder current = response(value == null ? 0 : value.size());
+        boolean opaque = value != null && value.opaque();
+        Completed.Builder open = run;
+        if (open == null
+                || seq != open.getFirstSeq() + open.getStepsCount()
+                || negotiated != open.getNegotiated()
+                || opaque != open.getOpaque()) {
+            endRun(current);
+            open = Completed.newBuilder()
+                    .setFirstSeq(seq)
+                    .setNegotiated(negotiated)
+                    .setOpaque(opaque);
+            run = open;
+        }
+        open.addSteps(step);
+        if (value != null) {
+            open.addValues(value.bytes());
+        }
+        if (timedSeq != 0 && seq >= timedSeq) {
+            outcomes.waitSeconds().observe((System.nanoTime() - timedSinceNanos) / 1e9);
+            timedSeq = 0;
+        }
+    }
+
+    @Override
+    public void refused(long seq, String reason) {
+        outcomes.refused().inc();
+        notCompleted(seq, reason, NotCompleted.newBuilder().setRefused(reason));
+    }
+
+    @Override
+    public void unknown(long seq, String reason) {
+        outcomes.unknown().inc();
+        notCompleted(seq, reason, NotCompleted.newBuilder().setUnknown(reason));
+    }
+
+    @Override
+    public void rejected(long seq, Problem problem, String message) {
+        outcomes.rejected().inc();
+        notCompleted(
+                seq,
+                message,
+                NotCompleted.newBuilder().setRejected(failure(problem).error(message)));
+    }
+
+    @Override
+    public void doneSaved(long seq) {
+        doneSaved = Math.max(doneSaved, seq);
+        reportAwaitedDone();
+    }
+
+    @Override
+    public void failed(Problem problem, String message) {
+        response(0).setError(failure(problem).error(message));
+        failed = true;
+    }
+
+    private void reportAwaitedDone() {
+        if (doneReported < doneAwaited && doneReported < doneSaved) {
+            var _ = response(0);
+        }
+    }
+
+    private void notCompleted(long seq, String text, NotCompleted.Builder outcome) {
+        // A character takes up to three bytes.
+        response(3 * text.length()).addNotCompleted(outcome.setSeq(seq));
+        if (seq == timedSeq) {
+            timedSeq = 0;
+        }
+    }
+
+    /** The response being gathered, which has room for an answer of that size. */
+    private Response.Builder response(int bytes) {
+        if (responseBytes > RESPONSE_BYTES) {
+            send();
+        }
+        if (!flushDue) {
+            flushDue = true;
+            leadership.afterBatch(flush);
+        }
+        responseBytes += bytes + BYTES_PER_ANSWER;
+        if (response == null) {
+            response = Response.newBuilder();
+        }
+        return response;
+    }
+
+    private void endRun(Response.Builder current) {
+        if (run != null) {
+            outcomes.completed().inc(run.getStepsCount());
+            current.addCompleted(run);
+            run = null;
+        }
+    }
+
+    private void flush() {
+        flushDue = false;
+        send();
+    }
+
+    private void send() {
+        Response.Builder gathered = response;
+        if (gathered == null) {
+            return;
+        }
+        endRun(gathered);
+        if (doneReported < doneSaved) {
+            doneReported = doneSaved;
+            gathered.setDoneSaved(doneSaved);
+        }
+        response = null;
+        responseBytes = 0;
+        sink.accept(gathered.build());
+    }
+
+    private static Failure failure(Problem problem) {
+        return switch (problem) {
+            case NO_SUCH_PORT -> Failure.NOT_FOUND;
+            case WRONG_DIRECTION -> Failure.WRONG_DIRECTION;
+            case GONE -> Failure.GONE;
+            case CONFLICT -> Failure.CONFLICT;
+            case TOO_LARGE -> Failure.TOO_LARGE;
+            case TOO_MANY -> Failure.TOO_MANY;
+            case SUPERSEDED -> Failure.SUPERSEDED;
+            case FORGOTTEN -> Failure.FORGOTTEN;
+        };
+    }
+}

@@ -1,0 +1,171 @@
+package dev.tidelock.server.ports;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Takes;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Session;
+import dev.tidelock.model.Value;
+import dev.tidelock.server.api.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A request that has been checked on a network thread, so that the shard's thread has only to pass it on. */
+public final class Batch {
+    /** The largest integer that every JSON library reads exactly. */
+    public static final long MAX_SEQ = (1L << 53) - 1;
+
+    private static final int BYTES_PER_OPERATION = 64;
+
+    private final Request request;
+    // The values of all puts, in order; null where one was rejected.
+    private final @Nullable Value[] values;
+    private final List<NotCompleted> rejected = new ArrayList<>(0);
+    private int bytes;
+
+    /**
+     * Checks a request. A bad value rejects only its own operation.
+     *
+     * @throws dev.tidelock.server.api.ApiException if the request as a whole is wrong
+     */
+    public Batch(Request request, PortClient client) {
+        client.requireRightsFor(request);
+        this.request = request;
+        requireSeq("done", request.getDone(), 0);
+        long puts = 0;
+        long takes = 0;
+        for (Puts run : request.getPutsList()) {
+            puts += requireRun(run.getFirstSeq(), run.getValuesCount());
+        }
+        for (Takes run : request.getTakesList()) {
+            takes += requireRun(run.getFirstSeq(), Integer.toUnsignedLong(run.getCount()));
+        }
+        if (puts + takes > Limits.OPERATIONS_PER_CLIENT) {
+            throw Failure.TOO_LARGE.because("one request holds " + (puts + takes) + " operations; the limit is "
+                    + Limits.OPERATIONS_PER_CLIENT);
+        }
+        bytes = (int) (1 + puts + takes + request.getPutsCount() + request.getTakesCount()) * BYTES_PER_OPERATION;
+        values = new Value[(int) puts];
+        int next = 0;
+        for (Puts run : request.getPutsList()) {
+            for (int i = 0; i < run.getValuesCount(); i++) {
+                values[next++] = admit(run.getFirstSeq() + i, run.getValues(i), run.getOpaque());
+            }
+        }
+    }
+
+    private Batch(Request request, Batch checked) {
+        this.request = request;
+        values = checked.values;
+        bytes = checked.bytes;
+    }
+
+    /** The same operations, each with this timeout. */
+    Batch withTimeout(long timeoutNanos) {
+        int millis = (int) Math.ceilDiv(timeoutNanos, 1_000_000);
+        Request.Builder timed = request.toBuilder();
+        timed.getPutsBuilderList().forEach(run -> run.setTimeoutMs(millis));
+        timed.getTakesBuilderList().forEach(run -> run.setTimeoutMs(millis));
+        return new Batch(timed.build(), this);
+    }
+
+    public Request request() {
+        return request;
+    }
+
+    /** The puts that will not reach the shard. */
+    public List<NotCompleted> rejected() {
+        return rejected;
+    }
+
+    /** Roughly the memory that the batch will hold on the shard. */
+    public int bytes() {
+        return bytes;
+    }
+
+    /** The first operation's seq, or 0 if there is none. */
+    long firstSeq() {
+        if (request.getPutsCount() > 0) {
+            return request.getPuts(0).getFirstSeq();
+        }
+        return request.getTakesCount() > 0 ? request.getTakes(0).getFirstSeq() : 0;
+    }
+
+    /** Whether the shard has anything to do: a bare ping is none of its business. */
+    public boolean isEmpty() {
+        return firstSeq() == 0 && request.getDone() == 0 && !request.getCancel() && !request.getForget();
+    }
+
+    void applyTo(Session session) {
+        if (request.getDone() > 0) {
+            session.done(request.getDone());
+        }
+        int next = 0;
+        for (Puts run : request.getPutsList()) {
+            long timeoutNanos = timeoutNanos(run.hasTimeoutMs(), run.getTimeoutMs());
+            for (int i = 0; i < run.getValuesCount(); i++) {
+                Value value = values[next++];
+                if (value != null) {
+                    session.put(run.getFirstSeq() + i, value, timeoutNanos);
+                }
+            }
+        }
+        for (Takes run : request.getTakesList()) {
+            long timeoutNanos = timeoutNanos(run.hasTimeoutMs(), run.getTimeoutMs());
+            for (int i = 0; i < run.getCount(); i++) {
+                session.take(run.getFirstSeq() + i, timeoutNanos);
+            }
+        }
+        if (request.getCancel()) {
+            session.cancel();
+        }
+        if (request.getForget()) {
+            session.forget();
+        }
+    }
+
+    private @Nullable Value admit(long seq, ByteString content, boolean opaque) {
+        Error fault = fault(content, opaque);
+        if (fault != null) {
+            rejected.add(
+                    NotCompleted.newBuilder().setSeq(seq).setRejected(fault).build());
+            return null;
+        }
+        var value = new Value(content, opaque);
+        // The value keeps its fingerprint, which spares the shard's thread the hashing.
+        var _ = value.fingerprint();
+        bytes += content.size();
+        return value;
+    }
+
+    private static @Nullable Error fault(ByteString content, boolean opaque) {
+        if (content.size() > Limits.VALUE_BYTES) {
+            return Failure.TOO_LARGE.error(
+                    "the value has " + content.size() + " bytes; the limit is " + Limits.VALUE_BYTES);
+        }
+        String fault = opaque ? null : JsonText.fault(content);
+        return fault == null ? null : Failure.BAD_REQUEST.error("the value is not JSON: " + fault);
+    }
+
+    private static long requireRun(long firstSeq, long count) {
+        requireSeq("seq", firstSeq, 1);
+        requireSeq("seq", firstSeq + count - 1, 0);
+        return count;
+    }
+
+    private static void requireSeq(String what, long seq, long least) {
+        if (seq < least || seq > MAX_SEQ) {
+            throw Failure.BAD_REQUEST.because(
+                    what + " is " + Long.toUnsignedString(seq) + "; it must be from " + least + " to " + MAX_SEQ);
+        }
+    }
+
+    private static long timeoutNanos(boolean given, int millis) {
+        return given ? TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(millis)) : Session.NO_TIMEOUT;
+    }
+}

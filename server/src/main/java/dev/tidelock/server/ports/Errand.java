@@ -1,0 +1,160 @@
+package dev.tidelock.server.ports;
+
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Failure;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its way to a leader, tried again until it is answered or its time is up. It lives on one thread. */
+final class Errand {
+    /** Time after the timeout for the refusal to be saved and come back. Then the answer is "unknown". */
+    static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+    private static final long FIRST_PAUSE_MILLIS = 5;
+    private static final long LONGEST_PAUSE_MILLIS = 100;
+    private static final long WATCH_MILLIS = 200;
+
+    private final Forwarder forwarder;
+    private final Ports ports;
+    private final PortClient client;
+    private final Batch batch;
+    private final long deadlineNanos;
+    private final EventExecutor thread;
+    private final CompletableFuture<Response> result = new CompletableFuture<>();
+
+    private @Nullable CompletableFuture<Response> attempt;
+    private @Nullable Future<?> watch;
+    private int attemptsEnded;
+    private long pauseMillis = FIRST_PAUSE_MILLIS;
+    private boolean mayHaveHappened;
+    private String obstacle = "the catalog did not answer";
+
+    Errand(Forwarder forwarder, Ports ports, PortClient client, Batch batch, Duration timeout, EventExecutor thread) {
+        this.forwarder = forwarder;
+        this.ports = ports;
+        this.client = client;
+        this.batch = batch;
+        this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+        this.thread = thread;
+    }
+
+    CompletableFuture<Response> start() {
+        Future<?> alarm = thread.schedule(
+                () -> result.completeExceptionally(Failure.UNAVAILABLE.because(obstacle)),
+                remainingNanos() + GRACE_NANOS,
+                TimeUnit.NANOSECONDS);
+        var _ = result.whenComplete((_, _) -> {
+            alarm.cancel(false);
+            endAttempt();
+        });
+        locate();
+        return result;
+    }
+
+    private void locate() {
+        var _ = ports.locate(client)
+                .whenCompleteAsync(
+                        (route, thrown) -> {
+                            if (result.isDone()) {
+                                return;
+                            }
+                            if (thrown == null) {
+                                send(route);
+                            } else {
+                                failed(ApiException.from(thrown));
+                            }
+                        },
+                        thread);
+    }
+
+    private void send(Route route) {
+        Server leader = ports.leader(route.shard());
+        if (leader == null) {
+            retry("shard " + route.shard() + ", which runs the port, has no leader that this server can reach");
+            return;
+        }
+        obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
+        long remaining = remainingNanos();
+        CompletableFuture<Response> sent = forwarder.ask(
+                leader, client, route, batch.withTimeout(remaining), Duration.ofNanos(remaining + GRACE_NANOS), thread);
+        attempt = sent;
+        int number = attemptsEnded;
+        watch = thread.scheduleWithFixedDelay(
+                () -> followLeader(route.shard(), leader), WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = sent.whenCompleteAsync(
+                (response, thrown) -> {
+                    if (number == attemptsEnded) {
+                        endAttempt();
+                        heard(route.shard(), thrown == null ? response : null);
+                    }
+                },
+                thread);
+    }
+
+    /** A paused leader neither answers nor closes its connection, so only news of its successor moves the request. */
+    private void followLeader(int shard, Server asked) {
+        Server leader = ports.leader(shard);
+        if (leader != null && !leader.id().equals(asked.id())) {
+            endAttempt();
+            mayHaveHappened = true;
+            locate();
+        }
+    }
+
+    private void heard(int shard, @Nullable Response response) {
+        if (response == null || response.hasRedirect() || response.equals(Exchange.NOT_HERE)) {
+            mayHaveHappened |= !Exchange.NOT_HERE.equals(response);
+            ports.doubt(shard);
+            retry(obstacle);
+        } else if (response.hasError()) {
+            ApiException error = Failure.exception(response.getError());
+            mayHaveHappened |= response.hasOpened() && error.failure() == Failure.NOT_FOUND;
+            failed(error);
+        } else if (response.getNotCompletedCount() == 1
+                && response.getNotCompleted(0).hasRejected()) {
+            failed(Failure.exception(response.getNotCompleted(0).getRejected()));
+        } else {
+            result.complete(response);
+        }
+    }
+
+    private void failed(ApiException error) {
+        switch (error.failure()) {
+            case UNAVAILABLE -> retry(error.getMessage());
+            case SUPERSEDED -> result.completeExceptionally(Failure.UNAVAILABLE.because(error.getMessage()));
+            // These say that nothing was done, which an earlier try may have made untrue.
+            case NOT_FOUND, TOO_MANY ->
+                result.completeExceptionally(mayHaveHappened ? Failure.UNAVAILABLE.because(error.getMessage()) : error);
+            default -> result.completeExceptionally(error);
+        }
+    }
+
+    private void retry(String cause) {
+        obstacle = cause;
+        var _ = thread.schedule(this::locate, pauseMillis, TimeUnit.MILLISECONDS);
+        pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+    }
+
+    private void endAttempt() {
+        CompletableFuture<Response> ended = attempt;
+        attempt = null;
+        attemptsEnded++;
+        if (ended != null && !ended.isDone()) {
+            ended.cancel(false);
+        }
+        if (watch != null) {
+            watch.cancel(false);
+        }
+    }
+
+    private long remainingNanos() {
+        return Math.max(0, deadlineNanos - System.nanoTime());
+    }
+}

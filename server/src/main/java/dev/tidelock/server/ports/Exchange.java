@@ -1,0 +1,67 @@
+package dev.tidelock.server.ports;
+
+import dev.tidelock.client.proto.Completed;
+import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Takes;
+import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.server.api.Failure;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A session on this server that lasts for one request. Cancelling the result withdraws the request. */
+final class Exchange {
+    /** The result if this server does not lead the shard, in which case nothing was done. */
+    static final Response NOT_HERE = Response.getDefaultInstance();
+
+    private final Request request;
+    private final CompletableFuture<Response> result = new CompletableFuture<>();
+    private final Response.Builder heard = Response.newBuilder();
+    private final int operations;
+
+    private Exchange(Request request) {
+        this.request = request;
+        operations = request.getPutsList().stream()
+                        .mapToInt(Puts::getValuesCount)
+                        .sum()
+                + request.getTakesList().stream().mapToInt(Takes::getCount).sum();
+    }
+
+    /** Call it on {@code thread}. The result holds all responses, merged, up to the one that answers the request. */
+    static CompletableFuture<Response> run(Ports ports, PortClient client, Route route, Batch batch, Executor thread) {
+        var exchange = new Exchange(batch.request());
+        ShardSession session = ports.open(client, route, thread, exchange::hear);
+        if (session == null) {
+            return CompletableFuture.completedFuture(NOT_HERE);
+        }
+        var _ = exchange.result.whenCompleteAsync((_, _) -> session.close(), thread);
+        if (batch.request().getPutsCount() > 0 && session.shardIsFull()) {
+            exchange.hear(Response.newBuilder()
+                    .setError(Failure.TOO_MANY.error("the port's shard is overloaded; send the request again later"))
+                    .build());
+        } else {
+            session.submit(batch);
+        }
+        return exchange.result;
+    }
+
+    private void hear(Response response) {
+        heard.mergeFrom(response);
+        if (isAnswered()) {
+            result.complete(heard.clearError().clearRedirect().build());
+        } else if (heard.hasError() || heard.hasRedirect()) {
+            result.complete(heard.build());
+        }
+    }
+
+    private boolean isAnswered() {
+        if (operations > 0) {
+            int completed = heard.getCompletedList().stream()
+                    .mapToInt(Completed::getStepsCount)
+                    .sum();
+            return completed + heard.getNotCompletedCount() >= operations;
+        }
+        return !request.getForget() && heard.hasOpened() && heard.getDoneSaved() >= request.getDone();
+    }
+}

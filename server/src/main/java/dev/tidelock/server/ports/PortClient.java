@@ -1,0 +1,84 @@
+package dev.tidelock.server.ports;
+
+import com.google.common.base.CharMatcher;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.model.Operation;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.security.Grants;
+
+/** One client on one port, with names that have been checked, and what its token lets it do there. */
+public record PortClient(
+        String connector, String port, String client, boolean resume, Grants grants, boolean mayPut, boolean mayTake) {
+    static final int PORT_LENGTH = 512;
+    static final int CLIENT_LENGTH = 256;
+
+    /**
+     * Checks the names, and that the token owns the client and has a right to the port. It does not look the port up,
+     * so a stranger cannot learn what is deployed.
+     */
+    public static PortClient admit(Open open, Grants grants) {
+        String address = open.getPort();
+        requireName("port", address, PORT_LENGTH);
+        requireName("client", open.getClient(), CLIENT_LENGTH);
+        int slash = address.indexOf('/');
+        if (slash <= 0 || slash == address.length() - 1) {
+            throw Failure.BAD_REQUEST.because("the port '" + address + "' is not of the form CONNECTOR/PORT");
+        }
+        if (!grants.owns(open.getClient())) {
+            throw Failure.FORBIDDEN.because(
+                    "the token does not own the client name '" + open.getClient() + "'; it owns " + grants.clients());
+        }
+        boolean mayPut = grants.allows(Operation.PUT, address);
+        boolean mayTake = grants.allows(Operation.TAKE, address);
+        if (!mayPut && !mayTake) {
+            throw Failure.FORBIDDEN.because("the token has no right to the port '" + address + "'");
+        }
+        return new PortClient(
+                address.substring(0, slash),
+                address.substring(slash + 1),
+                open.getClient(),
+                open.getResume(),
+                grants,
+                mayPut,
+                mayTake);
+    }
+
+    public String address() {
+        return connector + "/" + port;
+    }
+
+    boolean maySee(String address) {
+        return grants.allowsEither(address);
+    }
+
+    void require(Operation operation) {
+        if (operation == Operation.PUT ? !mayPut : !mayTake) {
+            String verb = operation == Operation.PUT ? "put to" : "take from";
+            throw Failure.FORBIDDEN.because("the token may not " + verb + " '" + address() + "'");
+        }
+    }
+
+    /** A redeploy can turn a port round, so the right to open it is not enough. */
+    void requireRightsFor(Request request) {
+        if (request.getPutsCount() > 0) {
+            require(Operation.PUT);
+        }
+        if (request.getTakesCount() > 0) {
+            require(Operation.TAKE);
+        }
+    }
+
+    private static void requireName(String what, String name, int limit) {
+        if (name.isEmpty()) {
+            throw Failure.BAD_REQUEST.because("the request names no " + what);
+        }
+        if (name.length() > limit) {
+            throw Failure.BAD_REQUEST.because(
+                    "the " + what + " name has " + name.length() + " characters; the limit is " + limit);
+        }
+        if (CharMatcher.javaIsoControl().matchesAnyOf(name)) {
+            throw Failure.BAD_REQUEST.because("the " + what + " name has a control character");
+        }
+    }
+}

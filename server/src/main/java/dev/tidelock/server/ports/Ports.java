@@ -1,0 +1,122 @@
+package dev.tidelock.server.ports;
+
+import dev.tidelock.client.proto.Redirect;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.Directory;
+import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.Member;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.NearName;
+import dev.tidelock.server.metrics.Metrics;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds ports and opens sessions on them, for gRPC and HTTP alike. Any thread may call it, and none is blocked. */
+public final class Ports {
+    private final Member member;
+    private final Directory directory;
+    private final Metrics metrics;
+
+    public Ports(Member member, Metrics metrics) {
+        this.member = member;
+        this.directory = member.directory();
+        this.metrics = metrics;
+    }
+
+    /** Where the port runs. Fails if it does not exist, if that cannot be told just now, or if the token falls short. */
+    public CompletableFuture<Route> locate(PortClient client) {
+        Route known = directory.port(client.connector(), client.port());
+        return known == null
+                ? locateAfresh(client)
+                : CompletableFuture.completedFuture(known).thenApply(route -> permitted(client, route));
+    }
+
+    CompletableFuture<Route> locateAfresh(PortClient client) {
+        return directory.refresh().thenApply(_ -> {
+            Route route = directory.port(client.connector(), client.port());
+            if (route != null) {
+                return permitted(client, route);
+            }
+            if (!member.health().ready()) {
+                throw Failure.UNAVAILABLE.because(
+                        "this server does not know the port '" + client.address() + "', and cannot reach the catalog");
+            }
+            throw Failure.NOT_FOUND.because(describeMissing(client));
+        });
+    }
+
+    /**
+     * Opens a session, or returns null if this server does not lead the port's shard.
+     *
+     * @param thread the one thread that uses the session and hears its responses; it is the caller's
+     */
+    public @Nullable ShardSession open(PortClient client, Route route, Executor thread, Consumer<Response> listener) {
+        Leadership leadership = member.leadership(route.shard());
+        if (leadership == null) {
+            return null;
+        }
+        var session = new ShardSession(this, client, route, leadership, thread, listener);
+        session.open();
+        return session;
+    }
+
+    /** Where a client should go instead. */
+    public Redirect redirect(int shard) {
+        Server leader = leader(shard);
+        return Redirect.newBuilder()
+                .setLeader(leader == null ? "" : leader.address())
+                .addAllFallbacks(
+                        directory.copies(shard).stream().map(Server::address).toList())
+                .build();
+    }
+
+    /** The server believed to lead the shard, which is this one only if it does. */
+    @Nullable
+    Server leader(int shard) {
+        Server self = member.self();
+        if (member.leadership(shard) != null) {
+            return self;
+        }
+        Server leader = directory.leader(shard);
+        if (leader == null || leader.id().equals(self.id())) {
+            directory.doubt(shard);
+            return null;
+        }
+        return leader;
+    }
+
+    void doubt(int shard) {
+        directory.doubt(shard);
+    }
+
+    List<String> fallbacks(int shard) {
+        return directory.copies(shard).stream()
+                .filter(server -> !server.id().equals(member.self().id()))
+                .map(Server::address)
+                .toList();
+    }
+
+    Metrics metrics() {
+        return metrics;
+    }
+
+    private static Route permitted(PortClient client, Route route) {
+        client.require(route.operation());
+        return route;
+    }
+
+    private String describeMissing(PortClient client) {
+        List<String> ports = directory.ports(client.connector());
+        if (ports.isEmpty()) {
+            return "no connector named '" + client.connector() + "' is deployed";
+        }
+        return "the connector '" + client.connector() + "' has no port named '" + client.port() + "'"
+                + NearName.hint(
+                        client.port(), ports.stream().filter(port -> client.maySee(client.connector() + "/" + port)));
+    }
+}

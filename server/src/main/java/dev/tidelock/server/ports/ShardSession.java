@@ -1,0 +1,141 @@
+package dev.tidelock.server.ports;
+
+import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.Redirect;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.cluster.Leadership;
+import dev.tidelock.engine.Session;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Failure;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's session with an engine that this server runs, as seen from one network thread. Its methods are called on
+ * that thread, and so is its listener. The last response has a redirect or an error, unless it is closed first.
+ */
+public final class ShardSession {
+    private final Ports ports;
+    private final PortClient client;
+    private final int shard;
+    private final Leadership leadership;
+    private final Executor thread;
+    private final Consumer<Response> listener;
+    private Runnable stopWatchingTerm = () -> {};
+    private boolean ended;
+    private boolean closed;
+
+    // These two belong to the shard's thread.
+    private final Answers answers;
+    private @Nullable Session session;
+
+    ShardSession(
+            Ports ports,
+            PortClient client,
+            Route route,
+            Leadership leadership,
+            Executor thread,
+            Consumer<Response> listener) {
+        this.ports = ports;
+        this.client = client;
+        this.shard = route.shard();
+        this.leadership = leadership;
+        this.thread = thread;
+        this.listener = listener;
+        answers = new Answers(
+                leadership,
+                ports.metrics().of(route.operation()),
+                ports.fallbacks(shard),
+                response -> thread.execute(() -> deliver(response)));
+    }
+
+    // A task that the shard does not take needs no handling anywhere here: the term has ended, and onEnd says so.
+    void open() {
+        stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
+        leadership.submit(
+                0,
+                engine -> session =
+                        engine.open(client.connector(), client.port(), client.client(), client.resume(), answers));
+    }
+
+    public void submit(Batch batch) {
+        long arrivedNanos = System.nanoTime();
+        leadership.submit(batch.bytes(), _ -> {
+            if (session != null && !answers.hasFailed()) {
+                answers.expect(batch, arrivedNanos);
+                batch.applyTo(session);
+            }
+        });
+    }
+
+    public boolean shardIsFull() {
+        return leadership.full();
+    }
+
+    /** Runs {@code action} once the shard has taken in all that was submitted here, and has room for more. */
+    public void whenDrained(Runnable action) {
+        leadership.submit(0, _ -> leadership.whenRoom(() -> thread.execute(action)));
+    }
+
+    /** Withdraws the session's waiting operations. The listener hears nothing more. */
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        stopWatchingTerm.run();
+        leadership.submit(0, _ -> {
+            if (session != null && !answers.hasFailed()) {
+                session.close();
+            }
+        });
+    }
+
+    private void termEnded() {
+        deliver(Response.newBuilder().setRedirect(ports.redirect(shard)).build());
+    }
+
+    private void deliver(Response response) {
+        if (closed || ended) {
+            return;
+        }
+        ended = response.hasError() || response.hasRedirect();
+        if (response.getError().getCode() == Error.Code.NO_SUCH_PORT) {
+            listener.accept(response.toBuilder().clearError().build());
+            explainMissingPort();
+        } else {
+            listener.accept(response);
+        }
+    }
+
+    /** A shard also lacks a port that is being installed, changed or moved. Only the catalog can say that it is gone. */
+    private void explainMissingPort() {
+        var _ = ports.locateAfresh(client)
+                .whenCompleteAsync(
+                        (route, thrown) -> {
+                            if (!closed) {
+                                listener.accept(
+                                        thrown == null
+                                                ? Response.newBuilder()
+                                                        .setRedirect(ports.redirect(route.shard()))
+                                                        .build()
+                                                : lastResponse(thrown));
+                            }
+                        },
+                        thread);
+    }
+
+    /** Ends a stream that cannot be served. If the cause may pass, the client is told to try again. */
+    public static Response lastResponse(Throwable thrown) {
+        ApiException cause = ApiException.from(thrown);
+        return cause.failure() == Failure.UNAVAILABLE
+                ? Response.newBuilder()
+                        .setRedirect(Redirect.getDefaultInstance())
+                        .build()
+                : Response.newBuilder()
+                        .setError(cause.failure().error(cause.getMessage()))
+                        .build();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tidelock.server.security;
+
+import com.auth0.jwt.JWT;
+import com.auth0.jwt.algorithms.Algorithm;
+import com.auth0.jwt.exceptions.JWTVerificationException;
+import com.auth0.jwt.exceptions.TokenExpiredException;
+import com.auth0.jwt.interfaces.JWTVerifier;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Failure;
+import java.io.IOException;
+import java.security.interfaces.ECPublicKey;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Admits the holders of tokens that the cluster's authority signed. */
+final class TokenGatekeeper implements Gatekeeper {
+    private static final String SCHEME = "Bearer ";
+
+    private final JWTVerifier verifier;
+    private final RevokedTokens revoked;
+    // A signature costs far more to check than a request costs to serve.
+    private final Cache<String, Token> verified =
+            CacheBuilder.newBuilder().maximumSize(10_000).build();
+
+    TokenGatekeeper(ServerCredentials credentials) throws IOException {
+        if (!(PemFiles.readCertificate(credentials.authorityCertificate()).getPublicKey() instanceof ECPublicKey key)) {
+            throw new IOException(credentials.authorityCertificate() + " was not made by `tidelock credentials`");
+        }
+        verifier = JWT.require(Algorithm.ECDSA256(key, null))
+                .withAudience(Token.AUDIENCE)
+                .build();
+        revoked = new RevokedTokens(credentials.revoked());
+    }
+
+    @Override
+    public Pass admit(@Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw Failure.UNAUTHENTICATED.because(
+                    "this cluster needs a token: set TIDELOCK_TOKEN, or send the header 'Authorization: Bearer TOKEN'");
+        }
+        Token token = verify(authorization.substring(SCHEME.length()).strip());
+        requireCurrent(token);
+        return () -> {
+            requireCurrent(token);
+            return token.grants();
+        };
+    }
+
+    private Token verify(String text) {
+        Token token = verified.getIfPresent(text);
+        if (token == null) {
+            try {
+                token = Token.of(verifier.verify(text));
+            } catch (TokenExpiredException e) {
+                throw expired(e.getExpiredOn());
+            } catch (JWTVerificationException e) {
+                throw Failure.UNAUTHENTICATED.because("the token is damaged, or was not issued for this cluster");
+            }
+            verified.put(text, token);
+        }
+        return token;
+    }
+
+    private void requireCurrent(Token token) {
+        if (System.currentTimeMillis() >= token.expires().toEpochMilli()) {
+            throw expired(token.expires());
+        }
+        if (revoked.contains(token.id())) {
+            throw Failure.UNAUTHENTICATED.because(token + " has been revoked");
+        }
+    }
+
+    private static ApiException expired(Instant when) {
+        return Failure.UNAUTHENTICATED.because("the token expired at " + when);
+    }
+}
