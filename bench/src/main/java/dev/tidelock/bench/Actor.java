@@ -1,0 +1,107 @@
+package dev.tidelock.bench;
+
+import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.Workload.Port;
+import dev.tidelock.bench.Workload.Role;
+import dev.tidelock.client.ClusterOptions;
+import dev.tidelock.client.PortReader;
+import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.SessionOptions;
+import dev.tidelock.client.Tidelock;
+import dev.tidelock.verify.LiveChecker;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated service, with connections of its own. The run's thread leads it through its phases. */
+final class Actor {
+    private final Member member;
+    private final String name;
+    private final Tidelock connection;
+    private final ScheduledExecutorService thread;
+    private final Port putPort;
+
+    private @Nullable PortWriter portWriter;
+    private @Nullable PortReader portReader;
+    private @Nullable Writer writer;
+    private @Nullable Source source;
+    private @Nullable Reader reader;
+
+    Actor(Member member, String runName, ClusterOptions cluster) {
+        this.member = member;
+        name = runName + "-" + member.number();
+        connection = Tidelock.connect(cluster);
+        thread = connection.executor();
+        putPort = member.entry().role() == Role.RELAY
+                ? new Port(member.port().connector(), member.entry().to())
+                : member.port();
+    }
+
+    void open() {
+        if (member.writes()) {
+            portWriter = connection.writer(putPort.toString(), SessionOptions.throwaway(name));
+        }
+        if (member.entry().role() != Role.PUT) {
+            portReader = connection.reader(member.port().toString(), SessionOptions.throwaway(name));
+        }
+    }
+
+    /** Readers grant their takes at once, and writers wait for the timeline to start. */
+    CompletableFuture<Void> start(Stage stage) {
+        LiveChecker checker = stage.results().checker(member.port().connector());
+        Relay relay = null;
+        if (portWriter != null) {
+            writer = new Writer(member, stage, portWriter, checker.writer(putPort.name(), name, member.number()));
+            if (portReader == null) {
+                source = new Source(member, stage, writer, thread);
+            } else {
+                relay = new Relay(writer, stage.timeline());
+            }
+        }
+        if (portReader != null) {
+            reader = new Reader(
+                    member, stage, portReader, checker.reader(member.port().name(), name), thread, relay);
+        }
+        return CompletableFuture.runAsync(
+                source != null ? source::start : reader != null ? reader::start : () -> {}, thread);
+    }
+
+    CompletableFuture<Void> drain() {
+        return CompletableFuture.runAsync(
+                source != null ? source::stop : reader != null ? reader::drain : () -> {}, thread);
+    }
+
+    int outstandingPuts() {
+        return writer == null ? 0 : writer.outstanding();
+    }
+
+    long lastNewItemNanos() {
+        return reader == null ? 0 : reader.lastNewItemNanos();
+    }
+
+    /** Writers close before readers, so that a put which wins the race with its cancellation is still taken. */
+    CompletableFuture<Void> closeWriter() {
+        PortWriter port = portWriter;
+        Writer closing = writer;
+        if (port == null || closing == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.runAsync(closing::closing, thread).thenComposeAsync(_ -> port.closeAsync(), thread);
+    }
+
+    /** Closes on the connection's own thread, so that no put or take is under way at that moment. */
+    CompletableFuture<Void> close() {
+        Runnable closing = reader == null ? () -> {} : reader::closing;
+        return CompletableFuture.runAsync(closing, thread).thenComposeAsync(_ -> connection.closeAsync(), thread);
+    }
+
+    /** Call after closing. */
+    void report() {
+        if (writer != null) {
+            writer.report();
+        }
+        if (reader != null) {
+            reader.report();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tidelock.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.tidelock.bench.Workload.Deployment;
+import dev.tidelock.client.AdminClient;
+import dev.tidelock.client.TidelockException;
+import dev.tidelock.model.Json;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The admin calls that a run makes. */
+final class Cluster {
+    /** What {@code status} said at one moment. */
+    record Status(JsonNode json) {
+        List<String> sites() {
+            return servers().stream()
+                    .map(server -> server.path("site").asText())
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+
+        /** A few running servers for a client to start from, those at its site first. Clients take turns. */
+        List<String> addressesFor(String site, int turn) {
+            List<JsonNode> running = new ArrayList<>(servers().stream()
+                    .filter(server -> server.path("up").asBoolean())
+                    .toList());
+            Collections.rotate(running, turn);
+            running.sort((a, b) -> Boolean.compare(isAt(b, site), isAt(a, site)));
+            return running.stream()
+                    .limit(3)
+                    .map(server -> server.path("address").asText())
+                    .toList();
+        }
+
+        boolean isAvailable() {
+            return json.path("unavailable").asInt() == 0;
+        }
+
+        boolean allServersUp() {
+            return servers().stream().allMatch(server -> server.path("up").asBoolean());
+        }
+
+        long bufferedItems(Set<String> connectors) {
+            return json.path("connectors")
+                    .valueStream()
+                    .filter(connector ->
+                            connectors.contains(connector.path("name").asText()))
+                    .flatMap(connector -> connector.path("buffers").valueStream())
+                    .mapToLong(buffer -> buffer.path("fill").asLong())
+                    .sum();
+        }
+
+        private List<JsonNode> servers() {
+            return json.path("servers").valueStream().toList();
+        }
+
+        private static boolean isAt(JsonNode server, String site) {
+            return server.path("site").asText().equals(site);
+        }
+    }
+
+    private final AdminClient admin;
+
+    Cluster(AdminClient admin) {
+        this.admin = admin;
+    }
+
+    Status status() {
+        return new Status(call("status", Map.of()));
+    }
+
+    /** Never replaces a different connector of the same name, which may hold somebody's items. */
+    void deploy(Deployment deployment) {
+        JsonNode reply;
+        try {
+            reply = call(
+                    "deploy",
+                    Map.of(
+                            "name", deployment.name(),
+                            "connector", deployment.connector(),
+                            "placement", deployment.placement()));
+        } catch (TidelockException e) {
+            throw switch (e.code()) {
+                case BAD_REQUEST, CONFLICT ->
+                    new WorkloadException(
+                            deployment.place() + ": cannot deploy " + deployment.name() + ": " + e.getMessage());
+                default -> e;
+            };
+        }
+        if (reply.path("changed").asBoolean() && !reply.path("applied").asBoolean()) {
+            throw new WorkloadException(deployment.place() + ": a different connector is deployed as "
+                    + deployment.name() + "; undeploy it first");
+        }
+    }
+
+    private JsonNode call(String method, Map<String, Object> request) {
+        String reply = admin.call(method, Json.write(request).toStringUtf8());
+        return Json.read(ByteString.copyFromUtf8(reply), JsonNode.class);
+    }
+}

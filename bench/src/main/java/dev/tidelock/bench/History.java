@@ -1,0 +1,100 @@
+package dev.tidelock.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.tidelock.client.Outcome;
+import dev.tidelock.client.Payload;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** Writes each request and its answer as a line of JSON, with times in nanoseconds since 1970. */
+final class History implements AutoCloseable {
+    private final Path file;
+    private final OutputStream out;
+    private @Nullable IOException failure;
+
+    History(Path file) {
+        this.file = file;
+        try {
+            out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20);
+        } catch (IOException e) {
+            throw cannotWrite(e);
+        }
+    }
+
+    /** One client's lines. */
+    final class Log {
+        private final String opening;
+        private final Timeline timeline;
+
+        Log(String operation, String port, String client, Timeline timeline) {
+            this.timeline = timeline;
+            opening = "{\"op\":\"" + operation + "\",\"port\":" + TextNode.valueOf(port) + ",\"client\":"
+                    + TextNode.valueOf(client) + ",\"seq\":";
+        }
+
+        void add(Outcome outcome, @Nullable Payload value, long sentNanos, long answeredNanos) {
+            StringBuilder line = new StringBuilder(256).append(opening).append(outcome.seq());
+            line.append(",\"sentNs\":").append(timeline.toEpochNanos(sentNanos));
+            line.append(",\"answeredNs\":").append(timeline.toEpochNanos(answeredNanos));
+            switch (outcome) {
+                case Outcome.Completed completed ->
+                    line.append(",\"outcome\":\"completed\",\"step\":\"")
+                            .append(completed.stepId())
+                            .append('"');
+                case Outcome.Refused _ -> line.append(",\"outcome\":\"refused\"");
+                case Outcome.Unknown _ -> line.append(",\"outcome\":\"unknown\"");
+            }
+            if (value != null) {
+                line.append(value.opaque() ? ",\"opaque\":true,\"value\":" : ",\"value\":");
+            }
+            write(line.toString().getBytes(UTF_8), value == null ? new byte[0] : oneLine(value));
+        }
+    }
+
+    /** In JSON a raw line break can only be white space. */
+    private static byte[] oneLine(Payload value) {
+        byte[] bytes = value.bytes().toByteArray();
+        if (value.opaque()) {
+            return ('"' + Base64.getEncoder().encodeToString(bytes) + '"').getBytes(UTF_8);
+        }
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = bytes[i] == '\n' || bytes[i] == '\r' ? (byte) ' ' : bytes[i];
+        }
+        return bytes;
+    }
+
+    private synchronized void write(byte[] fields, byte[] value) {
+        try {
+            if (failure == null) {
+                out.write(fields);
+                out.write(value);
+                out.write('}');
+                out.write('\n');
+            }
+        } catch (IOException e) {
+            failure = e;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        try (out) {
+            if (failure != null) {
+                throw failure;
+            }
+        } catch (IOException e) {
+            throw cannotWrite(e);
+        }
+    }
+
+    private WorkloadException cannotWrite(IOException cause) {
+        return new WorkloadException("cannot write the history " + file + ": " + cause);
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tidelock.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tidelock.model.Value;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Makes an entry's items: {@code {"id":"…", FIELDS, "pad":"…"}}, with a blank where {@link ItemId} goes. */
+final class ItemShape {
+    static final Set<String> OWN_FIELDS = Set.of("id", "pad");
+    static final int MAX_COMBINATIONS = 1 << 14;
+    static final String OPENING = "{\"id\":\"";
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
+
+    private final int[] sizes;
+    private final List<Value> combinations = new ArrayList<>();
+    /** For each combination, everything before the padding. */
+    private final byte[][] heads;
+
+    ItemShape(List<Integer> sizes, Map<String, List<JsonNode>> fields) {
+        this.sizes = sizes.stream().mapToInt(Integer::intValue).toArray();
+        heads = new byte[fields.values().stream().mapToInt(List::size).reduce(1, (a, b) -> a * b)][];
+        for (int combination = 0; combination < heads.length; combination++) {
+            ObjectNode drawn = JsonNodeFactory.instance.objectNode();
+            int rest = combination;
+            for (Map.Entry<String, List<JsonNode>> field : fields.entrySet()) {
+                drawn.set(
+                        field.getKey(),
+                        field.getValue().get(rest % field.getValue().size()));
+                rest /= field.getValue().size();
+            }
+            String text = drawn.toString();
+            combinations.add(Value.json(text));
+            String members = drawn.isEmpty() ? "" : text.substring(1, text.length() - 1) + ",";
+            heads[combination] = (OPENING + "0".repeat(ItemId.LENGTH) + "\"," + members + "\"pad\":\"").getBytes(UTF_8);
+        }
+    }
+
+    int combinations() {
+        return heads.length;
+    }
+
+    /** The drawn fields of a combination, as a JSON object. */
+    Value fields(int combination) {
+        return combinations.get(combination);
+    }
+
+    /** A size too small for the id and the fields gives an item with no padding. */
+    byte[] make(int combination, SplittableRandom random) {
+        byte[] head = heads[combination];
+        int size = sizes.length == 1 ? sizes[0] : sizes[random.nextInt(sizes.length)];
+        byte[] item = new byte[Math.max(size, head.length + 2)];
+        // Whole words are written backwards from the end, and the head then covers what spills over.
+        for (int end = item.length - 2; end > head.length; end -= Long.BYTES) {
+            WORDS.set(item, end - Long.BYTES, eightCharacters(random.nextLong()));
+        }
+        System.arraycopy(head, 0, item, 0, head.length);
+        item[item.length - 2] = '"';
+        item[item.length - 1] = '}';
+        return item;
+    }
+
+    /** Six random bits each, from {@code <} to {@code |} without the backslash, so none needs escaping. */
+    private static long eightCharacters(long bits) {
+        long sixes = bits & (0x3f * EACH_BYTE);
+        return sixes + '<' * EACH_BYTE + ((sixes >>> 5) & EACH_BYTE);
+    }
+}

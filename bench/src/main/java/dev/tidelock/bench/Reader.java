@@ -1,0 +1,228 @@
+package dev.tidelock.bench;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.Workload.Entry;
+import dev.tidelock.client.Callback;
+import dev.tidelock.client.Outcome;
+import dev.tidelock.client.PortReader;
+import dev.tidelock.client.TidelockException;
+import dev.tidelock.verify.LiveChecker;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** Grants, checks, times and reports one client's takes. Runs on its connection's thread. */
+final class Reader {
+    private static final long MIN_PACE_NANOS = 4_000_000;
+
+    private final Member member;
+    private final Entry entry;
+    private final Stage stage;
+    private final Timeline timeline;
+    private final PortReader port;
+    private final LiveChecker.Reader checker;
+    private final ScheduledExecutorService thread;
+    private final @Nullable Relay relay;
+    private final History.@Nullable Log log;
+    private final StepCounter steps;
+    private final Tally tally = new Tally();
+    private final ItemId id = new ItemId();
+
+    private Appetite appetite;
+    private byte[] scratch = new byte[0];
+    /** Takes that are unsettled and not cancelled. */
+    private int outstanding;
+    /** The takes below this were cancelled by the reader itself, so their refusals say nothing of the cluster. */
+    private long cancelledBelow;
+
+    private long completedInBurst;
+    private boolean active = true;
+    private boolean draining;
+    private volatile long lastNewItemNanos;
+
+    Reader(
+            Member member,
+            Stage stage,
+            PortReader port,
+            LiveChecker.Reader checker,
+            ScheduledExecutorService thread,
+            @Nullable Relay relay) {
+        this.member = member;
+        this.stage = stage;
+        this.port = port;
+        this.checker = checker;
+        this.thread = thread;
+        this.relay = relay;
+        entry = member.entry();
+        timeline = stage.timeline();
+        log = stage.log("take", port);
+        steps = stage.results().steps(member.entryIndex());
+        appetite = Appetite.of(entry);
+    }
+
+    void start() {
+        grant(timeline.now());
+        if (entry.burst().pauses()) {
+            stage.at(entry.burst().nextChange(0), thread, this::onBurstChange);
+        }
+        if (entry.takesPerSecond() > 0) {
+            onPace();
+        }
+    }
+
+    /** From now on even a slow reader takes all that it can get, and waits without a timeout. */
+    void drain() {
+        draining = true;
+        active = true;
+        appetite = Appetite.unlimited();
+        grant(timeline.now());
+    }
+
+    /** Any thread may ask. It is 0 until an item arrives after the load has stopped. */
+    long lastNewItemNanos() {
+        return lastNewItemNanos;
+    }
+
+    void closing() {
+        active = false;
+        cancelledBelow = Long.MAX_VALUE;
+    }
+
+    /** Call after the session has closed. */
+    void report() {
+        tally.completionsByPort.put(port.port(), tally.takes);
+        stage.results().add(member, tally);
+    }
+
+    private void onBurstChange() {
+        if (draining) {
+            return;
+        }
+        long nowNanos = timeline.now();
+        boolean wasActive = active;
+        active = entry.burst().isOn(nowNanos);
+        if (wasActive && !active) {
+            cancelledBelow = port.nextSeq();
+            outstanding = 0;
+            port.cancel();
+            appetite.paused(completedInBurst);
+            completedInBurst = 0;
+        }
+        grant(nowNanos);
+        stage.at(entry.burst().nextChange(nowNanos), thread, this::onBurstChange);
+    }
+
+    private void onPace() {
+        long nowNanos = timeline.now();
+        if (!draining && nowNanos < timeline.stopAt) {
+            grant(nowNanos);
+            long paceNanos = Math.clamp((long) (1e9 / entry.takesPerSecond()), MIN_PACE_NANOS, 1_000_000_000L);
+            stage.at(nowNanos + paceNanos, thread, this::onPace);
+        }
+    }
+
+    private void grant(long nowNanos) {
+        int wanted = appetite.wanted(outstanding, nowNanos);
+        int count = wanted > 0 && active ? Math.min(wanted, port.room()) : 0;
+        if (count > 0) {
+            outstanding += count;
+            port.take(count, draining ? null : entry.timeout(), new Grant(nowNanos));
+        }
+    }
+
+    private void took(Outcome.Completed outcome, long sentNanos, long nowNanos) {
+        ByteString bytes = outcome.item().bytes();
+        if (scratch.length < bytes.size()) {
+            scratch = new byte[bytes.size()];
+        }
+        bytes.copyTo(scratch, 0);
+        long previousId = id.checkedId;
+        int idAt = ItemId.find(scratch, bytes.size());
+        boolean intact = idAt >= 0
+                && id.read(scratch, idAt, bytes.size())
+                && !outcome.item().opaque();
+        boolean ours = idAt >= 0 && id.run == stage.run();
+        checker.took(
+                outcome.seq(), ours ? id.checkedId : LiveChecker.FOREIGN, intact, outcome.step(), sentNanos, nowNanos);
+        stage.progress().take();
+        completedInBurst++;
+        if (timeline.isMeasured(nowNanos)) {
+            tally.takes++;
+            steps.add(outcome.step());
+        }
+        // A variable or a spout gives for ever, so only an item that differs from the last shows that more may come.
+        boolean isNew = id.checkedId != previousId || tally.takes + tally.takesAfterStop <= 1;
+        if (isNew && nowNanos >= timeline.stopAt) {
+            lastNewItemNanos = nowNanos;
+        }
+        if (ours && isNew) {
+            time(nowNanos);
+        }
+    }
+
+    private void time(long nowNanos) {
+        Deliveries deliveries = stage.results().deliveries(id.writer);
+        if (deliveries == null) {
+            return;
+        }
+        if (timeline.isMeasured(id.dueMicros * 1_000)) {
+            long waitedMicros = Math.max(0, nowNanos / 1_000 - id.dueMicros);
+            tally.takeWaits.recordValue(waitedMicros);
+            deliveries.time(id.index, waitedMicros);
+        }
+        if (nowNanos >= timeline.stopAt) {
+            tally.takesAfterStop++;
+            deliveries.takenAfterStop(id.index);
+        }
+    }
+
+    /** Takes that were granted together. */
+    private final class Grant implements Callback {
+        private final long sentNanos;
+
+        Grant(long sentNanos) {
+            this.sentNanos = sentNanos;
+        }
+
+        @Override
+        public void onOutcome(Outcome outcome) {
+            long nowNanos = timeline.now();
+            long seq = outcome.seq();
+            boolean wanted = seq >= cancelledBelow;
+            if (log != null) {
+                log.add(
+                        outcome,
+                        outcome instanceof Outcome.Completed taken ? taken.value() : null,
+                        sentNanos,
+                        nowNanos);
+            }
+            switch (outcome) {
+                case Outcome.Completed completed -> {
+                    took(completed, sentNanos, nowNanos);
+                    if (relay == null || cancelledBelow == Long.MAX_VALUE) {
+                        port.acknowledge(seq);
+                    } else {
+                        relay.pass(completed.item(), nowNanos, () -> {
+                            port.acknowledge(seq);
+                            grant(timeline.now());
+                        });
+                    }
+                }
+                case Outcome.Refused _ -> tally.refused += wanted && timeline.isMeasured(nowNanos) ? 1 : 0;
+                case Outcome.Unknown _ -> {
+                    tally.unknown += wanted && timeline.isMeasured(nowNanos) ? 1 : 0;
+                    return;
+                }
+            }
+            outstanding -= wanted ? 1 : 0;
+            grant(nowNanos);
+        }
+
+        @Override
+        public void onError(long seq, TidelockException error) {
+            stage.failed(port, error);
+            onOutcome(new Outcome.Unknown(seq, String.valueOf(error.getMessage())));
+            checker.unknown(sentNanos);
+        }
+    }
+}

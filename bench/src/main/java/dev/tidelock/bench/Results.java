@@ -1,0 +1,141 @@
+package dev.tidelock.bench;
+
+import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.verify.LiveChecker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All that one process has seen of a run, or that several have. */
+final class Results {
+    private static final int MAX_ERRORS = 10;
+    private static final int TIMED_ITEMS = 4_000_000;
+    /** Fewer when they have to be carried between machines. */
+    private static final int TIMED_ITEMS_OF_A_PART = 400_000;
+
+    /** What all processes of a run must agree on. */
+    record Setting(int run, long seed, double rate, long warmupNanos, long durationNanos, List<String> sites) {}
+
+    /** The form in which a process hands its results on. */
+    record Saved(
+            int version,
+            Setting setting,
+            String workloadHash,
+            List<Integer> members,
+            boolean drained,
+            Set<String> errors,
+            List<Tally> tallies,
+            List<byte[]> steps,
+            Map<Integer, Long> acknowledgedAtStop,
+            List<Deliveries.Saved> deliveries,
+            Map<String, byte[]> digests) {
+        static final int VERSION = 1;
+    }
+
+    final Workload workload;
+    final Setting setting;
+    final Cast cast;
+    final List<Tally> tallies;
+    final Map<String, LiveChecker> checkers = new LinkedHashMap<>();
+    final Map<Integer, Long> acknowledgedAtStop = new HashMap<>();
+    final Set<String> errors = new ConcurrentSkipListSet<>();
+    boolean drained = true;
+
+    private final List<StepCounter> steps;
+    private final @Nullable Deliveries[] deliveries;
+
+    Results(Workload workload, Setting setting, boolean partial) {
+        this.workload = workload;
+        this.setting = setting;
+        cast = new Cast(workload, setting.rate(), setting.seed(), setting.sites());
+        tallies = Stream.generate(Tally::new).limit(workload.load().size()).toList();
+        steps = Stream.generate(StepCounter::new).limit(workload.load().size()).toList();
+        deliveries = new Deliveries[cast.members().size()];
+        // Half of the timed items are shared evenly, and half in proportion to the writers' rates.
+        List<Member> writers = cast.members().stream().filter(Member::writes).toList();
+        double total = writers.stream().mapToDouble(Member::putsPerSecond).sum();
+        for (Member writer : writers) {
+            double share = (1.0 / writers.size() + (total > 0 ? writer.putsPerSecond() / total : 0)) / 2;
+            deliveries[writer.number()] =
+                    new Deliveries(Math.max(64, (int) (share * (partial ? TIMED_ITEMS_OF_A_PART : TIMED_ITEMS))));
+        }
+    }
+
+    LiveChecker checker(String connector) {
+        return checkers.computeIfAbsent(
+                connector,
+                name -> new LiveChecker(
+                        name,
+                        Objects.requireNonNull(workload.deployments().get(name)).connector()));
+    }
+
+    StepCounter steps(int entryIndex) {
+        return steps.get(entryIndex);
+    }
+
+    /** Null if that is no writer's number, as in a corrupted id. */
+    @Nullable
+    Deliveries deliveries(int writer) {
+        return writer < deliveries.length ? deliveries[writer] : null;
+    }
+
+    void noteError(String error) {
+        if (errors.size() < MAX_ERRORS) {
+            errors.add(error);
+        }
+    }
+
+    void add(Member member, Tally tally) {
+        tallies.get(member.entryIndex()).add(tally);
+    }
+
+    void addWriter(Member member, Tally tally, long acknowledged) {
+        add(member, tally);
+        acknowledgedAtStop.put(member.number(), acknowledged);
+    }
+
+    Saved save(List<Member> members, String workloadHash) {
+        List<Deliveries.Saved> seen = new ArrayList<>();
+        for (Member member : cast.members()) {
+            Deliveries ofWriter = deliveries(member.number());
+            if (ofWriter != null && checkers.containsKey(member.port().connector())) {
+                seen.add(ofWriter.save(member.number()));
+            }
+        }
+        Map<String, byte[]> digests = new LinkedHashMap<>();
+        checkers.forEach((connector, checker) -> digests.put(connector, checker.digest()));
+        return new Saved(
+                Saved.VERSION,
+                setting,
+                workloadHash,
+                members.stream().map(Member::number).toList(),
+                drained,
+                errors,
+                tallies,
+                steps.stream().map(StepCounter::registers).toList(),
+                acknowledgedAtStop,
+                seen,
+                digests);
+    }
+
+    void merge(Saved saved) {
+        drained &= saved.drained();
+        saved.errors().forEach(this::noteError);
+        for (int i = 0; i < tallies.size(); i++) {
+            tallies.get(i).add(saved.tallies().get(i));
+            steps.get(i).merge(saved.steps().get(i));
+        }
+        acknowledgedAtStop.putAll(saved.acknowledgedAtStop());
+        saved.deliveries()
+                .forEach(seen ->
+                        Objects.requireNonNull(deliveries(seen.writer())).merge(seen));
+        saved.digests().forEach((connector, digest) -> checker(connector).merge(digest));
+    }
+}

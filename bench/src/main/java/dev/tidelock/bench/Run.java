@@ -1,0 +1,168 @@
+package dev.tidelock.bench;
+
+import static dev.tidelock.bench.BenchOptions.require;
+
+import com.google.common.base.Throwables;
+import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.Results.Setting;
+import dev.tidelock.client.ClusterOptions;
+import dev.tidelock.client.TidelockException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One process's run of a workload: deploy, open, warm up, measure, drain, close. */
+final class Run {
+    private static final int DEPLOYS_AT_ONCE = 16;
+    private static final int OPENS_AT_ONCE = 48;
+    /** Time for the readers' first takes to reach the cluster before the first put does. */
+    private static final Duration HEAD_START = Duration.ofMillis(300);
+
+    private static final Duration MIN_OPEN_TIMEOUT = Duration.ofSeconds(30);
+    /** Above this rate puts fall due on a millisecond's grid, and below it to the microsecond. */
+    private static final double COARSE_TIMERS_PER_SECOND = 5_000;
+
+    private final BenchOptions options;
+    private final Workload workload;
+    private final Cluster cluster;
+    private final List<Actor> actors = new ArrayList<>();
+
+    Run(BenchOptions options, Workload workload, Cluster cluster) {
+        this.options = options;
+        this.workload = workload;
+        this.cluster = cluster;
+    }
+
+    Report perform(@Nullable History history) throws InterruptedException {
+        Double rate = options.rate != null ? options.rate : workload.rate();
+        workload.load()
+                .forEach(entry -> require(
+                        rate != null || entry.share() == 0,
+                        entry.place() + ": a 'share' needs a rate; give --rate, or 'rate' in the file"));
+        Results results = new Results(workload, setting(rate == null ? 0 : rate), options.isPartial());
+        List<Member> members = results.cast.part(options.site, options.part, options.parts);
+
+        options.say("deploying " + workload.deployments().size() + " connectors");
+        inParallel(workload.deployments().values(), DEPLOYS_AT_ONCE, cluster::deploy);
+        Cluster.Status status = cluster.status();
+        try {
+            options.say("opening " + members.size() + " clients");
+            open(members, results, status);
+            Timeline timeline = drive(members, results, history);
+            options.say("draining");
+            all(Actor::drain);
+            var connectors = workload.deployments().keySet();
+            results.drained = new Drain(
+                            cluster,
+                            connectors,
+                            status.bufferedItems(connectors),
+                            options.isPartial(),
+                            actors,
+                            timeline)
+                    .await();
+        } finally {
+            all(Actor::closeWriter);
+            all(Actor::close);
+        }
+        actors.forEach(Actor::report);
+        if (options.result != null) {
+            ResultFiles.write(options.result, options.workload, results, members);
+        }
+        return options.isPartial() ? new Reporter(results).partial() : new Reporter(results).whole();
+    }
+
+    /** Processes that share a start time derive the same run and seed from it. */
+    private Setting setting(double rate) {
+        SplittableRandom random =
+                options.startAt == null ? new SplittableRandom() : new SplittableRandom(options.startAt.toEpochMilli());
+        return new Setting(
+                random.nextInt(ItemId.RUN_LIMIT),
+                options.seed != null ? options.seed : random.nextInt(1_000_000),
+                rate,
+                options.warmup.toNanos(),
+                options.duration.toNanos(),
+                cluster.status().sites());
+    }
+
+    private void open(List<Member> members, Results results, Cluster.Status status) throws InterruptedException {
+        // A name must never be used twice, even by a process that is started again with the same start time.
+        String runName = "bench-" + Long.toUnsignedString(new SplittableRandom().nextLong(), 36);
+        Duration timeout = options.cluster.connectTimeout();
+        ClusterOptions patient = options.cluster.withConnectTimeout(
+                timeout.compareTo(MIN_OPEN_TIMEOUT) > 0 ? timeout : MIN_OPEN_TIMEOUT);
+        for (Member member : members) {
+            List<String> addresses = Stream.concat(
+                            status.addressesFor(member.site(), member.number()).stream(),
+                            options.cluster.addresses().stream())
+                    .distinct()
+                    .toList();
+            actors.add(new Actor(member, runName, patient.withAddresses(addresses)));
+            results.checker(member.port().connector());
+        }
+        inParallel(actors, OPENS_AT_ONCE, Actor::open);
+    }
+
+    private Timeline drive(List<Member> members, Results results, @Nullable History history)
+            throws InterruptedException {
+        Instant start = options.startAt != null
+                ? options.startAt
+                : Instant.now().plus(HEAD_START.plusMillis(members.size() / 4));
+        Timeline timeline = new Timeline(start, options.warmup, options.duration);
+        require(
+                options.startAt == null || timeline.now() < timeline.measureFrom,
+                "the warm-up was over before the clients were open; give a later start time");
+        boolean busy = members.stream().mapToDouble(Member::putsPerSecond).sum() > COARSE_TIMERS_PER_SECOND;
+        Progress progress = new Progress();
+        Setting setting = results.setting;
+        Stage stage = new Stage(
+                setting.run(), setting.seed(), timeline, results, progress, history, busy ? 1_000_000 : 1_000);
+        all(actor -> actor.start(stage));
+        timeline.sleepUntil(0);
+        options.onLoadStart.run();
+        for (long second = 1; TimeUnit.SECONDS.toNanos(second) <= timeline.stopAt; second++) {
+            long nanos = TimeUnit.SECONDS.toNanos(second);
+            timeline.sleepUntil(nanos);
+            options.say(progress.line(second, nanos <= timeline.measureFrom ? "warm-up" : "measure"));
+        }
+        timeline.sleepUntil(timeline.stopAt);
+        return timeline;
+    }
+
+    private void all(Function<Actor, CompletableFuture<Void>> phase) {
+        CompletableFuture.allOf(actors.stream().map(phase).toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    /** Stops at the first failure. */
+    private static <T> void inParallel(Collection<T> items, int threads, Consumer<T> action)
+            throws InterruptedException {
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            try {
+                List<Future<?>> running = new ArrayList<>();
+                items.forEach(item -> running.add(pool.submit(() -> action.accept(item))));
+                for (Future<?> one : running) {
+                    one.get();
+                }
+            } catch (ExecutionException e) {
+                Throwable cause = e.getCause() == null ? e : e.getCause();
+                Throwables.throwIfUnchecked(cause);
+                throw new TidelockException(TidelockException.Code.INTERNAL, cause.toString());
+            } finally {
+                pool.shutdownNow();
+            }
+        }
+    }
+}

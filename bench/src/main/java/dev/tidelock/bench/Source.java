@@ -1,0 +1,135 @@
+package dev.tidelock.bench;
+
+import dev.tidelock.bench.Cast.Member;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * Decides when a writer puts new items: at Poisson times, or whenever fewer than its window are outstanding. Runs on
+ * its connection's thread.
+ *
+ * <p>An open loop whose window is full keeps no queue. Its next due time simply stays in the past.
+ */
+final class Source {
+    /** A writer that has fallen far behind lets the thread's other clients run between turns of this many puts. */
+    private static final int PUTS_PER_TURN = 1_024;
+
+    private final Member member;
+    private final Stage stage;
+    private final Timeline timeline;
+    private final Writer writer;
+    private final ScheduledExecutorService thread;
+    private final Burst burst;
+    private final ItemShape shape;
+    private final SplittableRandom arrivals;
+    private final SplittableRandom fields;
+    private final SplittableRandom padding = new SplittableRandom();
+    private final int[] kinds;
+    private final Runnable timer = this::onTimer;
+    private final Runnable onSettled = this::onSettled;
+
+    private double activeNanos;
+    private long dueNanos;
+    private int outstanding;
+    private boolean timerSet;
+    private boolean stopped;
+
+    Source(Member member, Stage stage, Writer writer, ScheduledExecutorService thread) {
+        this.member = member;
+        this.stage = stage;
+        this.writer = writer;
+        this.thread = thread;
+        timeline = stage.timeline();
+        burst = member.entry().burst();
+        shape = member.entry().shape();
+        arrivals = new SplittableRandom(stage.seed() * 1_000_003 + member.number()).split();
+        fields = arrivals.split();
+        kinds = new int[shape.combinations()];
+        Arrays.fill(kinds, -1);
+    }
+
+    void start() {
+        if (isOpenLoop()) {
+            drawNextDue();
+        }
+        wakeAt(dueNanos);
+    }
+
+    /** Call once the load has stopped. What is due by then is still sent, as far as the window allows. */
+    void stop() {
+        for (; isOpenLoop() && dueNanos < timeline.stopAt; drawNextDue()) {
+            if (writer.hasRoom()) {
+                put(dueNanos, timeline.now());
+            } else {
+                writer.missed(dueNanos);
+            }
+        }
+        stopped = true;
+    }
+
+    private boolean isOpenLoop() {
+        return member.entry().window() == 0;
+    }
+
+    private void onTimer() {
+        timerSet = false;
+        pump();
+    }
+
+    private void onSettled() {
+        outstanding--;
+        if (!timerSet) {
+            pump();
+        }
+    }
+
+    private void pump() {
+        if (stopped) {
+            return;
+        }
+        long nowNanos = timeline.now();
+        if (isOpenLoop()) {
+            putWhatIsDue(nowNanos);
+        } else if (!burst.isOn(nowNanos)) {
+            wakeAt(burst.nextChange(nowNanos));
+        } else {
+            while (outstanding < member.entry().window() && nowNanos < timeline.stopAt && writer.hasRoom()) {
+                put(nowNanos, nowNanos);
+            }
+        }
+    }
+
+    private void putWhatIsDue(long nowNanos) {
+        for (int turn = 0; turn < PUTS_PER_TURN && dueNanos <= nowNanos && dueNanos < timeline.stopAt; turn++) {
+            if (!writer.hasRoom()) {
+                return;
+            }
+            put(dueNanos, nowNanos);
+            drawNextDue();
+        }
+        wakeAt(Math.max(dueNanos, nowNanos));
+    }
+
+    private void put(long due, long nowNanos) {
+        int combination = kinds.length == 1 ? 0 : fields.nextInt(kinds.length);
+        if (kinds[combination] < 0) {
+            kinds[combination] = writer.kind(shape.fields(combination));
+        }
+        outstanding++;
+        byte[] item = shape.make(combination, padding);
+        writer.put(item, ItemShape.OPENING.length(), kinds[combination], due, nowNanos, onSettled);
+    }
+
+    private void drawNextDue() {
+        activeNanos += arrivals.nextExponential() * 1e9 * burst.dutyCycle() / member.putsPerSecond();
+        dueNanos = activeNanos < timeline.stopAt ? burst.after((long) activeNanos) : timeline.stopAt;
+    }
+
+    private void wakeAt(long nanos) {
+        if (nanos < timeline.stopAt) {
+            timerSet = true;
+            stage.at(nanos, thread, timer);
+        }
+    }
+}

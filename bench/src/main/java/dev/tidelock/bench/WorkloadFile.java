@@ -1,0 +1,228 @@
+package dev.tidelock.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidelock.bench.Workload.Deployment;
+import dev.tidelock.bench.Workload.Entry;
+import dev.tidelock.bench.Workload.Port;
+import dev.tidelock.bench.Workload.Role;
+import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.SessionOptions;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.treo.Treo;
+import dev.tidelock.treo.TreoException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a workload file. Every fault is a {@link WorkloadException} that names the file and the line. */
+final class WorkloadFile {
+    private static final int MAX_COPIES = 10_000;
+    private static final int MAX_CLIENTS = 100_000;
+    private static final int MAX_RATE = 1_000_000_000;
+    private static final int MAX_MILLIS = 86_400_000;
+    private static final int DEFAULT_BYTES = 128;
+    private static final List<String> COMMON_KEYS = List.of("clients", "window", "site", "timeoutMs", "burst");
+    private static final Map<Role, List<String>> OWN_KEYS = Map.of(
+            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields"),
+            Role.TAKE, List.of("take", "rate"),
+            Role.RELAY, List.of("relay", "to", "rate"));
+
+    private final Map<String, Deployment> deployments = new LinkedHashMap<>();
+    private long clientCount;
+
+    private WorkloadFile() {}
+
+    static Workload read(Path file) {
+        Yaml root = Yaml.read(file);
+        Map<String, Yaml> keys = root.mapping(List.of("deploy", "load", "rate"));
+        WorkloadFile reader = new WorkloadFile();
+        root.required("deploy").list().forEach(reader::deployment);
+        List<Entry> load =
+                root.required("load").list().stream().map(reader::entry).toList();
+        if (load.isEmpty()) {
+            throw root.required("load").fault("'load' is an empty list");
+        }
+        Yaml rate = keys.get("rate");
+        return new Workload(reader.deployments, load, rate == null ? null : positive(rate));
+    }
+
+    private void deployment(Yaml yaml) {
+        Map<String, Yaml> keys = yaml.mapping(List.of("name", "connector", "copies", "params", "placement"));
+        String name = yaml.required("name").text();
+        Map<String, String> params = new LinkedHashMap<>();
+        optional(keys, "params", Yaml::mapping, Map.<String, Yaml>of())
+                .forEach((key, value) -> params.put(key, value.text()));
+        Connector connector = compile(yaml.required("connector"), params);
+        List<PlacementRule> placement = optional(keys, "placement", Yaml::list, List.<Yaml>of()).stream()
+                .map(WorkloadFile::rule)
+                .toList();
+        int copies = optional(keys, "copies", value -> value.integer(1, MAX_COPIES), 0);
+        for (int copy = Math.min(1, copies); copy <= copies; copy++) {
+            String copyName = copy == 0 ? name : name + "-" + copy;
+            if (deployments.put(copyName, new Deployment(copyName, connector, placement, yaml.place())) != null) {
+                throw yaml.fault("the name '" + copyName + "' is deployed twice");
+            }
+        }
+    }
+
+    private static Connector compile(Yaml path, Map<String, String> params) {
+        Path source = path.file().resolveSibling(path.text());
+        if (!Files.isRegularFile(source)) {
+            throw path.fault("there is no connector file " + source);
+        }
+        try {
+            return Treo.compile(source, List.of(), params);
+        } catch (TreoException e) {
+            throw path.fault("this connector does not compile:\n" + e.getMessage());
+        }
+    }
+
+    /** The cluster judges what a rule means, as it does for any deployment. */
+    private static PlacementRule rule(Yaml yaml) {
+        Map<String, Yaml> keys = yaml.mapping(List.of("nodes", "site", "durability", "spread"));
+        return new PlacementRule(
+                yaml.required("nodes").text(),
+                text(keys, "site"),
+                text(keys, "durability"),
+                optional(keys, "spread", Yaml::flag, false));
+    }
+
+    private Entry entry(Yaml yaml) {
+        Role role = Arrays.stream(Role.values())
+                .filter(candidate -> yaml.mapping().containsKey(candidate.key()))
+                .findFirst()
+                .orElseThrow(() -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay'"));
+        Map<String, Yaml> keys =
+                yaml.mapping(Stream.concat(OWN_KEYS.getOrDefault(role, List.of()).stream(), COMMON_KEYS.stream())
+                        .toList());
+        Yaml pattern = yaml.required(role.key());
+        List<Port> ports = matching(pattern, role == Role.PUT ? Operation.PUT : Operation.TAKE);
+        if (role == Role.PUT && keys.containsKey("share") == keys.containsKey("window")) {
+            throw yaml.fault("a put needs either 'share' (open loop) or 'window' (closed loop)");
+        }
+        if (keys.containsKey("zipf") && !keys.containsKey("share")) {
+            throw yaml.fault("'zipf' skews a 'share', and a closed loop has none");
+        }
+        int clients = optional(keys, "clients", value -> value.integer(1, MAX_CLIENTS), 1);
+        clientCount += (long) clients * ports.size();
+        if (clientCount > MAX_CLIENTS) {
+            throw yaml.fault("a workload may have at most " + MAX_CLIENTS + " clients");
+        }
+        Yaml timeout = keys.get("timeoutMs");
+        return new Entry(
+                role,
+                pattern.text(),
+                ports,
+                clients,
+                optional(keys, "share", WorkloadFile::positive, 0.0),
+                optional(keys, "window", value -> value.integer(1, SessionOptions.MAX_WINDOW), 0),
+                optional(keys, "zipf", value -> value.number(0, 100), 0.0),
+                optional(keys, "rate", WorkloadFile::positive, 0.0),
+                shape(keys),
+                role == Role.RELAY ? relayTarget(yaml.required("to"), ports) : "",
+                optional(keys, "burst", WorkloadFile::burst, Burst.ALWAYS),
+                text(keys, "site"),
+                timeout == null ? null : Duration.ofMillis(timeout.integer(0, MAX_MILLIS)),
+                yaml.place());
+    }
+
+    /** A wildcard that also covers ports of the other direction leaves those out. */
+    private List<Port> matching(Yaml pattern, Operation operation) {
+        Predicate<String> matches = Pattern.compile(Arrays.stream(pattern.text().split("\\*+", -1))
+                        .map(Pattern::quote)
+                        .collect(Collectors.joining(".*")))
+                .asMatchPredicate();
+        List<Port> ports =
+                ports(operation).filter(port -> matches.test(port.toString())).toList();
+        if (!ports.isEmpty()) {
+            return ports;
+        }
+        boolean puts = operation == Operation.PUT;
+        if (ports(puts ? Operation.TAKE : Operation.PUT).map(Port::toString).anyMatch(matches)) {
+            throw pattern.fault("'" + pattern.text() + "' matches only " + (puts ? "outputs" : "inputs")
+                    + ", and a service " + (puts ? "puts to an input" : "takes from an output"));
+        }
+        String examples = ports(operation).limit(3).map(Port::toString).collect(Collectors.joining(", "));
+        throw pattern.fault("no port matches '" + pattern.text() + "'"
+                + (examples.isEmpty() ? "" : "; there are ports such as " + examples));
+    }
+
+    private Stream<Port> ports(Operation operation) {
+        return deployments.values().stream().flatMap(deployment -> {
+            Stream<String> names = deployment.connector().ports().stream()
+                    .filter(port -> port.operation() == operation)
+                    .map(Connector.Port::name);
+            return names.map(name -> new Port(deployment.name(), name));
+        });
+    }
+
+    private String relayTarget(Yaml to, List<Port> sources) {
+        var inputs = ports(Operation.PUT).collect(Collectors.toSet());
+        for (Port source : sources) {
+            if (!inputs.contains(new Port(source.connector(), to.text()))) {
+                throw to.fault(source.connector() + " has no input named '" + to.text() + "'");
+            }
+        }
+        return to.text();
+    }
+
+    private static ItemShape shape(Map<String, Yaml> keys) {
+        List<Integer> sizes = optional(
+                keys,
+                "bytes",
+                value -> value.choices().stream()
+                        .map(size -> size.integer(1, PortWriter.MAX_VALUE_BYTES))
+                        .toList(),
+                List.of(DEFAULT_BYTES));
+        Map<String, List<JsonNode>> fields = new LinkedHashMap<>();
+        long combinations = 1;
+        for (var field :
+                optional(keys, "fields", Yaml::mapping, Map.<String, Yaml>of()).entrySet()) {
+            Yaml choices = field.getValue();
+            if (ItemShape.OWN_FIELDS.contains(field.getKey())) {
+                throw choices.fault("'" + field.getKey() + "' is a field that every item has already");
+            }
+            fields.put(
+                    field.getKey(), choices.choices().stream().map(Yaml::json).toList());
+            combinations *= choices.choices().size();
+            if (combinations > ItemShape.MAX_COMBINATIONS) {
+                throw choices.fault("the fields may have at most " + ItemShape.MAX_COMBINATIONS + " combinations");
+            }
+        }
+        return new ItemShape(sizes, fields);
+    }
+
+    private static Burst burst(Yaml yaml) {
+        var unused = yaml.mapping(List.of("onMs", "offMs"));
+        return new Burst(
+                TimeUnit.MILLISECONDS.toNanos(yaml.required("onMs").integer(1, MAX_MILLIS)),
+                TimeUnit.MILLISECONDS.toNanos(yaml.required("offMs").integer(0, MAX_MILLIS)));
+    }
+
+    private static double positive(Yaml yaml) {
+        return yaml.number(Double.MIN_NORMAL, MAX_RATE);
+    }
+
+    private static @Nullable String text(Map<String, Yaml> keys, String key) {
+        Yaml value = keys.get(key);
+        return value == null ? null : value.text();
+    }
+
+    private static <T> T optional(Map<String, Yaml> keys, String key, Function<Yaml, T> read, T fallback) {
+        Yaml value = keys.get(key);
+        return value == null ? fallback : read.apply(value);
+    }
+}

@@ -1,0 +1,177 @@
+package dev.tidelock.bench;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.client.Callback;
+import dev.tidelock.client.Outcome;
+import dev.tidelock.client.Payload;
+import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.TidelockException;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.LiveChecker;
+import org.jspecify.annotations.Nullable;
+
+/** Stamps, sends, times and reports one client's puts. Runs on its connection's thread. */
+final class Writer {
+    private final Member member;
+    private final Stage stage;
+    private final Timeline timeline;
+    private final PortWriter port;
+    private final LiveChecker.Writer checker;
+    private final History.@Nullable Log log;
+    private final StepCounter steps;
+    private final Tally tally = new Tally();
+    private final ItemId id = new ItemId();
+    private long acknowledgedAtStop;
+    private boolean closing;
+
+    Writer(Member member, Stage stage, PortWriter port, LiveChecker.Writer checker) {
+        this.member = member;
+        this.stage = stage;
+        this.port = port;
+        this.checker = checker;
+        timeline = stage.timeline();
+        log = stage.log("put", port);
+        steps = stage.results().steps(member.entryIndex());
+        id.run = stage.run();
+        id.writer = member.number();
+    }
+
+    boolean hasRoom() {
+        return port.room() > 0;
+    }
+
+    int outstanding() {
+        return port.outstanding();
+    }
+
+    int kind(Value fields) {
+        return checker.kind(fields);
+    }
+
+    /** Takes {@code item} over, and stamps its id at {@code idAt}. */
+    void put(byte[] item, int idAt, int kind, long dueNanos, long nowNanos, Runnable onSettled) {
+        id.checkedId = checker.nextId(kind);
+        id.dueMicros = dueNanos / 1_000;
+        id.stamp(item, idAt);
+        Payload value = new Payload(UnsafeByteOperations.unsafeWrap(item), false);
+        Put put = new Put(id.checkedId, id.index++, log == null ? null : value, dueNanos, nowNanos, onSettled);
+        if (member.putsPerSecond() > 0 && timeline.isMeasured(dueNanos)) {
+            tally.openLoopDue++;
+        }
+        port.put(value, member.entry().timeout(), put);
+    }
+
+    /** Counts a put that fell due but never fitted the window. */
+    void missed(long dueNanos) {
+        if (timeline.isMeasured(dueNanos)) {
+            tally.openLoopDue++;
+            unanswered(dueNanos);
+        }
+    }
+
+    /** From now on a refusal is the run's own cancellation. */
+    void closing() {
+        closing = true;
+    }
+
+    /** Call after the session has closed. */
+    void report() {
+        tally.worstClientP99 = tally.putWaits.getValueAtPercentile(99);
+        tally.completionsByPort.put(port.port(), tally.puts);
+        if (member.putsPerSecond() > 0) {
+            tally.openLoopPuts = tally.puts;
+        } else if (member.entry().role() == Workload.Role.PUT) {
+            tally.fewest = tally.puts;
+            tally.most = tally.puts;
+        }
+        stage.results().addWriter(member, tally, acknowledgedAtStop);
+    }
+
+    private void unanswered(long dueNanos) {
+        tally.unanswered++;
+        tally.putWaits.recordValue((timeline.stopAt - dueNanos) / 1_000);
+    }
+
+    private final class Put implements Callback {
+        private final long checkedId;
+        private final long index;
+        /** Kept only for the history. */
+        private final @Nullable Payload value;
+
+        private final long dueNanos;
+        private final long sentNanos;
+        private final Runnable onSettled;
+        private boolean wasUnknown;
+
+        Put(long checkedId, long index, @Nullable Payload value, long dueNanos, long sentNanos, Runnable onSettled) {
+            this.checkedId = checkedId;
+            this.index = index;
+            this.value = value;
+            this.dueNanos = dueNanos;
+            this.sentNanos = sentNanos;
+            this.onSettled = onSettled;
+        }
+
+        @Override
+        public void onOutcome(Outcome outcome) {
+            long nowNanos = timeline.now();
+            if (log != null) {
+                log.add(outcome, value, sentNanos, nowNanos);
+            }
+            switch (outcome) {
+                case Outcome.Completed completed -> completed(completed, nowNanos);
+                case Outcome.Refused _ -> refused(outcome.seq(), nowNanos);
+                case Outcome.Unknown _ -> {
+                    tally.unknown += wasUnknown || nowNanos < timeline.measureFrom ? 0 : 1;
+                    wasUnknown = true;
+                }
+            }
+        }
+
+        @Override
+        public void onError(long seq, TidelockException error) {
+            stage.failed(port, error);
+            onOutcome(new Outcome.Unknown(seq, String.valueOf(error.getMessage())));
+            checker.put(seq, checkedId, dev.tidelock.verify.Outcome.UNKNOWN, 0, sentNanos, timeline.now());
+            if (dueNanos < timeline.stopAt) {
+                unanswered(dueNanos);
+            }
+        }
+
+        private void completed(Outcome.Completed outcome, long nowNanos) {
+            checker.put(
+                    outcome.seq(),
+                    checkedId,
+                    dev.tidelock.verify.Outcome.COMPLETED,
+                    outcome.step(),
+                    sentNanos,
+                    nowNanos);
+            long waitedMicros = (nowNanos - dueNanos) / 1_000;
+            stage.progress().put(waitedMicros);
+            if (timeline.isMeasured(dueNanos)) {
+                tally.putWaits.recordValue(waitedMicros);
+            }
+            if (timeline.isMeasured(nowNanos)) {
+                tally.puts++;
+                tally.negotiated += outcome.negotiated() ? 1 : 0;
+                steps.add(outcome.step());
+            }
+            if (nowNanos < timeline.stopAt) {
+                acknowledgedAtStop = index + 1;
+            }
+            onSettled.run();
+        }
+
+        private void refused(long seq, long nowNanos) {
+            checker.put(seq, checkedId, dev.tidelock.verify.Outcome.REFUSED, 0, sentNanos, nowNanos);
+            if (closing && dueNanos < timeline.stopAt) {
+                unanswered(dueNanos);
+            } else if (timeline.isMeasured(dueNanos)) {
+                tally.refused++;
+                tally.putWaits.recordValue((nowNanos - dueNanos) / 1_000);
+            }
+            onSettled.run();
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidelock.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides how many takes a reader grants, in bulk: whenever half of its stock is used, it tops the stock up. A port
+ * without a buffer fires only while takes are waiting, so the stock doubles until half of it lasts a fifth of a second,
+ * and shrinks when it lasts far longer. {@link PortReader#subscribe} uses this. Not thread-safe.
+ */
+public final class TakeCredits {
+    private static final int MIN_STOCK = 64;
+    private static final long TOO_SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long TOO_LATE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final int maxStock;
+    private int stock;
+    private long toppedUpNanos = System.nanoTime() - TOO_SOON_NANOS;
+
+    public TakeCredits(int maxStock) {
+        this.maxStock = maxStock;
+        stock = Math.min(MIN_STOCK, maxStock);
+    }
+
+    /** How many more takes to grant now, which is mostly none. */
+    public int topUp(int outstanding) {
+        if (outstanding > stock / 2) {
+            return 0;
+        }
+        long nowNanos = System.nanoTime();
+        if (nowNanos - toppedUpNanos < TOO_SOON_NANOS) {
+            stock = Math.min(maxStock, stock * 2);
+        } else if (nowNanos - toppedUpNanos > TOO_LATE_NANOS) {
+            stock = Math.min(maxStock, Math.max(MIN_STOCK, stock / 2));
+        }
+        toppedUpNanos = nowNanos;
+        return Math.max(0, stock - outstanding);
+    }
+}
