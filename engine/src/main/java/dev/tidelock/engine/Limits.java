@@ -13,6 +13,11 @@ public final class Limits {
     /** Bytes of one client's kept takes. Beyond it, the client's takes wait until it says {@code done}. */
     public static final long KEPT_BYTES = 64L << 20;
 
+    /** Bytes of kept takes in one connector on one shard. Beyond it, every client that keeps over 1 MiB waits. */
+    public static final long CONNECTOR_KEPT_BYTES = 256L << 20;
+
+    public static final int CLIENTS_PER_PORT = 1 << 16;
+
     /** Bytes in one buffer. Beyond it, writers wait even if places are free. */
     public static final long BUFFER_BYTES = 128L << 20;
 

@@ -1,20 +1,19 @@
 package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
 public interface ShardState {
-    @SuppressWarnings("DoNotCallSuggester")
     static ShardState empty(int shard) {
-        throw new UnsupportedOperationException("the engine is not written yet");
+        return new Replica(new Store(shard));
     }
 
-    @SuppressWarnings("DoNotCallSuggester")
     static ShardState restore(InputStream snapshot) throws IOException {
-        throw new UnsupportedOperationException("the engine is not written yet");
+        return new Replica(Store.readFrom(snapshot));
     }
 
     /** Applies a committed {@link Turn#record}. The leader's copy applies them too. */

@@ -1,0 +1,140 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The writing or reading end of a buffer. Its one lane is the buffer's free places, or its items. */
+final class BufferEnd extends OwnEnd {
+    /** After so many rounds in a row have relied on the buffer's fill, its other end gets a turn. */
+    private static final int REASON_ROUNDS_IN_A_ROW = 8;
+
+    final Buffer buffer;
+    final Lane lane;
+
+    /** The other end of a whole buffer. */
+    @Nullable
+    BufferEnd twin;
+
+    /** The way to the other half of a split buffer. */
+    @Nullable
+    BufferHalf half;
+
+    /** For the writing half of a split buffer: the reading half has places for the items below this index. */
+    long credit;
+
+    BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
+        super(store, region, index);
+        this.buffer = buffer;
+        this.lane = store.end().kind() == End.Kind.PUSH ? new Places() : new Contents();
+    }
+
+    /** Items below this index fit into the buffer, if its reading end is here. */
+    long placesLimit() {
+        return isOverLimit() ? store.items().end() : store.items().start() + buffer.capacity();
+    }
+
+    @Override
+    Collection<? extends Lane> lanes() {
+        return List.of(lane);
+    }
+
+    @Override
+    Lane lane(int id) {
+        return lane;
+    }
+
+    @Override
+    boolean isBlocked() {
+        return super.isBlocked() || (twin != null && twin.reasons > 0);
+    }
+
+    /** A step may rely on one end of a buffer and use the other. */
+    @Override
+    boolean hasRoomFor(RoundId round) {
+        return super.hasRoomFor(round)
+                && (twin == null
+                        || twin.reasons == 0
+                        || (Chain.of(round).equals(twin.owner) && twin.lastRound == round.number()));
+    }
+
+    @Override
+    boolean isKnown() {
+        return twin != null
+                && twin.uses == 0
+                && twin.reserved == 0
+                && reasonRounds < REASON_ROUNDS_IN_A_ROW
+                && !(kind() == End.Kind.PUSH && isOverLimit());
+    }
+
+    @Override
+    boolean isOverLimit() {
+        return store.items().bytes() > Limits.BUFFER_BYTES;
+    }
+
+    @Override
+    void holdsChanged() {
+        super.holdsChanged();
+        if (twin != null) {
+            twin.changed();
+        }
+    }
+
+    @Override
+    void applied(Hold use, Effect.Use effect, boolean durable) {
+        super.applied(use, effect, durable);
+        if (twin != null) {
+            twin.lane.refresh();
+        } else if (half != null) {
+            half.changed();
+        }
+    }
+
+    private final class Places extends Lane {
+        Places() {
+            super(BufferEnd.this, 0);
+        }
+
+        @Override
+        long position() {
+            return store.items().end();
+        }
+
+        @Override
+        long limit() {
+            return half == null || isOverLimit() ? placesLimit() : credit;
+        }
+
+        @Override
+        Value item(long index) {
+            throw new IllegalStateException("a place holds no item");
+        }
+    }
+
+    private final class Contents extends Lane {
+        Contents() {
+            super(BufferEnd.this, 0);
+        }
+
+        @Override
+        long position() {
+            return store.items().start();
+        }
+
+        @Override
+        long limit() {
+            return store.items().end();
+        }
+
+        @Override
+        Value item(long index) {
+            return store.items().at(index);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.model.End;
+
+/**
+ * One half of a buffer that is split between two shards. Items are numbered, so that each is handed over exactly once,
+ * and both items and credits are sent only once they are saved.
+ */
+abstract sealed class BufferHalf {
+    private static final int MESSAGE_BYTES = 1 << 20;
+
+    final BufferEnd end;
+    final int peer;
+    final Context context;
+    private final Chore report;
+
+    private BufferHalf(BufferEnd end, int peer) {
+        this.end = end;
+        this.peer = peer;
+        this.context = end.region.context;
+        this.report = new Chore(context.reporting::add, this::report);
+    }
+
+    static BufferHalf of(BufferEnd end) {
+        return end.kind() == End.Kind.PUSH ? new Writing(end) : new Reading(end);
+    }
+
+    /** The link to the other half is new, or this half is. */
+    abstract void greet();
+
+    /** Arranges to tell the other half the state of this turn, once that is saved. */
+    abstract void report();
+
+    boolean hasItemsOnTheirWay() {
+        return end.kind() == End.Kind.PUSH && end.store.items().size() > 0;
+    }
+
+    void changed() {
+        report.schedule();
+    }
+
+    void send(Messages.Message.Builder message) {
+        end.region.send(peer, message);
+    }
+
+    /** Keeps each item until the reading half has saved it. */
+    static final class Writing extends BufferHalf {
+        private static final long BYTES_IN_FLIGHT = 8L << 20;
+
+        private long saved;
+        private long sent;
+        private boolean heard;
+
+        private Writing(BufferEnd end) {
+            super(end, end.buffer.readerShard());
+            saved = end.store.items().end();
+        }
+
+        @Override
+        void greet() {
+            heard = false;
+            send(Messages.Message.newBuilder().setItems(items()));
+        }
+
+        @Override
+        void report() {
+            long written = end.store.items().end();
+            context.afterCommit(() -> {
+                saved = written;
+                context.closing.add(this::sendSaved);
+            });
+        }
+
+        void receive(Messages.Credit credit) {
+            if (credit.getReceived() > end.store.items().start()) {
+                end.region.part.write(new Effect.Delivered(end.store.index(), credit.getReceived()));
+            }
+            if (!heard) {
+                heard = true;
+                sent = credit.getReceived();
+            }
+            end.credit = credit.getLimit();
+            end.lane.refresh();
+            end.region.part.noteActivity();
+            sendSaved();
+        }
+
+        private void sendSaved() {
+            var items = end.store.items();
+            sent = Math.max(sent, items.start());
+            while (heard && sent < saved && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)) {
+                Messages.Items.Builder message = items().setFirst(sent);
+                for (long bytes = 0; sent < saved && bytes < MESSAGE_BYTES; sent++) {
+                    message.addItems(Wire.item(items.at(sent)));
+                    bytes += items.at(sent).size();
+                }
+                send(Messages.Message.newBuilder().setItems(message));
+            }
+        }
+
+        private Messages.Items.Builder items() {
+            return Messages.Items.newBuilder().setBuffer(end.buffer.name());
+        }
+    }
+
+    /** Has the buffer's items, and grants its free places as credit. */
+    static final class Reading extends BufferHalf {
+        private Reading(BufferEnd end) {
+            super(end, end.buffer.writerShard());
+        }
+
+        @Override
+        void greet() {
+            changed();
+        }
+
+        @Override
+        void report() {
+            Messages.Credit.Builder credit = Messages.Credit.newBuilder()
+                    .setBuffer(end.buffer.name())
+                    .setReceived(end.store.items().end())
+                    .setLimit(end.placesLimit());
+            context.afterCommit(() ->
+                    context.closing.add(() -> send(Messages.Message.newBuilder().setCredit(credit))));
+        }
+
+        void receive(Messages.Items message) {
+            long index = message.getFirst();
+            for (Messages.Item item : message.getItemsList()) {
+                if (index++ == end.store.items().end()) {
+                    end.region.part.write(new Effect.Append(end.store.index(), Wire.value(item)));
+                }
+            }
+            end.lane.refresh();
+            end.region.part.noteActivity();
+            changed();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.automaton.Obstacle;
+import dev.tidelock.engine.proto.Messages;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps wide steps from starving. A lower fragment fires what it can at once, so its requests may never last long
+ * enough for a step that is decided higher up. When such a step has waited, its decider claims a turn: for a short
+ * while the subtree decides nothing, and all its requests are served from here, oldest first.
+ */
+final class Claims {
+    private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final int ENDS_EXAMINED_AT_A_TIME = 16;
+
+    private final Region region;
+    private final Context context;
+    private int turnsYielded;
+    private boolean watching;
+    private boolean shortRound;
+    private long pauseNanos = WAIT_NANOS;
+    private int nextExamined;
+
+    Claims(Region region) {
+        this.region = region;
+        this.context = region.context;
+    }
+
+    boolean isYielding() {
+        return turnsYielded > 0;
+    }
+
+    void receive(Messages.Claim claim) {
+        turnsYielded++;
+        context.timers.after(claim.getNanos(), () -> {
+            turnsYielded--;
+            region.schedule();
+        });
+        tellChildren(claim);
+    }
+
+    void noteShortRound() {
+        shortRound = watching;
+    }
+
+    /** A lower fragment has decided a step. */
+    void noteBusy() {
+        if (!watching) {
+            watching = true;
+            long ticket = context.ticket();
+            context.timers.after(WAIT_NANOS, () -> consider(ticket));
+        }
+    }
+
+    private void consider(long ticket) {
+        LiveEnd starved = isYielding() || !region.part.isRunning() ? null : starvedSince(ticket);
+        if (starved == null && (!shortRound || isYielding())) {
+            watching = false;
+            return;
+        }
+        long slowestVoteNanos = region.subtree.pieces().stream()
+                .mapToLong(piece -> piece.usualVoteNanos)
+                .max()
+                .orElse(0);
+        long turnNanos = Math.min(LONGEST_TURN_NANOS, TURN_NANOS + 3 * slowestVoteNanos);
+        context.count(Counter.CLAIMS);
+        tellChildren(Messages.Claim.newBuilder().setNanos(turnNanos).build());
+        context.timers.after(turnNanos, () -> {
+            // A claim that did not help is tried less and less often.
+            boolean helped = starved == null || !hasWaitedSince(starved, ticket);
+            pauseNanos = helped ? WAIT_NANOS : Math.min(LONGEST_PAUSE_NANOS, 2 * pauseNanos);
+            context.timers.after(pauseNanos - WAIT_NANOS, () -> {
+                watching = false;
+                shortRound = false;
+            });
+        });
+    }
+
+    /** An end that has waited since then, and lacks only ends that lower fragments keep using. */
+    private @Nullable LiveEnd starvedSince(long ticket) {
+        View view = region.view();
+        int examined = 0;
+        for (int seen = 0; seen < view.size() && examined < ENDS_EXAMINED_AT_A_TIME; seen++) {
+            nextExamined = (nextExamined + 1) % view.size();
+            if (view.ready(nextExamined) && hasWaitedSince(view.end(nextExamined), ticket)) {
+                examined++;
+                if (view.automaton.explain(nextExamined).stream()
+                        .anyMatch(obstacle -> isBusy(view, obstacle, ticket))) {
+                    return view.end(nextExamined);
+                }
+            }
+        }
+        return null;
+    }
+
+    private static boolean hasWaitedSince(LiveEnd end, long ticket) {
+        Lane first = end.first();
+        return first != null && first.since <= ticket;
+    }
+
+    private static boolean isBusy(View view, Obstacle obstacle, long ticket) {
+        return obstacle.kind() == Obstacle.Kind.END
+                && view.end(obstacle.end()) instanceof MirrorEnd mirror
+                && mirror.busyTicket >= ticket;
+    }
+
+    private void tellChildren(Messages.Claim claim) {
+        region.tree
+                .children()
+                .forEach(child ->
+                        region.send(child, Messages.Message.newBuilder().setClaim(claim)));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.link.Links;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What everything in one engine shares: the time, the journal, the links, and the stages of a turn. */
+final class Context {
+    final Chain self;
+    final Journal journal;
+    final Links links;
+    final Timers timers = new Timers();
+
+    /** Regions that may be able to fire. */
+    final Deque<Runnable> firing = new ArrayDeque<>();
+
+    /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */
+    final Deque<Runnable> sweeping = new ArrayDeque<>();
+
+    /** Prepares, standings and offers, which sum up the turn. */
+    final Deque<Runnable> reporting = new ArrayDeque<>();
+
+    /**
+     * Notices, and answers that are durable already. They follow the offers, so that a decider which hears that its
+     * round is over has also heard what the round left behind.
+     */
+    final Deque<Runnable> closing = new ArrayDeque<>();
+
+    private final Map<Counter, long[]> counts = new EnumMap<>(Counter.class);
+    private List<Runnable> afterCommit = new ArrayList<>();
+    private long tickets;
+    private long rounds;
+    long nowNanos;
+
+    Context(Store store, long term, long nowNanos, Links.Listener listener) {
+        this.self = new Chain(store.shard(), term);
+        this.journal = new Journal(store);
+        this.links = new Links(store.shard(), term, listener);
+        this.nowNanos = nowNanos;
+    }
+
+    int shard() {
+        return self.shard();
+    }
+
+    /** The logical clock by which requests are served longest-waiting first. */
+    long ticket() {
+        return ++tickets;
+    }
+
+    RoundId newRound(int region) {
+        return new RoundId(region, self.shard(), self.term(), ++rounds);
+    }
+
+    /** Runs once everything that this engine has done so far is committed. Whatever states an outcome waits here. */
+    void afterCommit(Runnable work) {
+        afterCommit.add(work);
+    }
+
+    List<Runnable> takeAfterCommit() {
+        List<Runnable> taken = afterCommit;
+        afterCommit = new ArrayList<>();
+        return taken;
+    }
+
+    boolean hasWork() {
+        return !(firing.isEmpty()
+                && sweeping.isEmpty()
+                && reporting.isEmpty()
+                && closing.isEmpty()
+                && afterCommit.isEmpty()
+                && journal.isEmpty()
+                && !timers.hasUnstarted());
+    }
+
+    void count(Counter counter) {
+        counts.computeIfAbsent(counter, absent -> new long[1])[0]++;
+    }
+
+    Map<String, Long> counters() {
+        Map<String, Long> counters = new TreeMap<>();
+        for (Counter counter : Counter.values()) {
+            counters.put(counter.name().toLowerCase(Locale.ROOT), counts.getOrDefault(counter, new long[1])[0]);
+        }
+        return counters;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one step needs of one end.
+ *
+ * @param lane null for a cell, for a reason, and where the lane is chosen later or elsewhere
+ * @param index in the lane
+ * @param step the place of the step in its run
+ * @param value what a source gives, a sink gets or a cell becomes
+ */
+record Hold(
+        LiveEnd end,
+        Role role,
+        @Nullable Lane lane,
+        long index,
+        int step,
+        long stepId,
+        @Nullable Value value,
+        @Nullable String refusal) {
+    enum Role {
+        /** The step uses the end, in the order of the holds. */
+        USE,
+        /** The step relies on the end's state, as a reason or to drop an item at it. */
+        REASON,
+        /** The step has reserved room at its decider's own sink. Whose room it is, is settled with the decision. */
+        ROOM
+    }
+
+    /** A use of the first free position of a lane, or of an end without lanes. */
+    static Hold use(
+            LiveEnd end, @Nullable Lane lane, int step, long stepId, @Nullable Value value, @Nullable String refusal) {
+        return new Hold(end, Role.USE, lane, lane == null ? 0 : lane.cursor, step, stepId, value, refusal);
+    }
+
+    static Hold of(LiveEnd end, Role role, int step, long stepId, @Nullable Value value) {
+        return new Hold(end, role, null, 0, step, stepId, value, null);
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tidelock.engine;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.store.Store;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The engine: it takes a turn through the stages that {@link Context} lists. */
+final class Leader implements Engine {
+    /** A turn stops firing here, so that one record stays small and new requests are heard. */
+    private static final int RECORD_BYTES = 4 << 20;
+
+    private static final int REGION_RUNS = 16_384;
+    private static final long LONGEST_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Result(List<Frame> frames, @Nullable ByteString record, List<Runnable> afterCommit) implements Turn {
+        @Override
+        public void onCommit() {
+            afterCommit.forEach(Runnable::run);
+        }
+    }
+
+    private final Parts parts;
+    private final Context context;
+
+    Leader(Store store, long term, long nowNanos) {
+        parts = new Parts(store, term, nowNanos);
+        context = parts.context;
+    }
+
+    @Override
+    public Session open(String connector, String port, String client, boolean resume, Caller caller) {
+        PortSession session = new PortSession(context, caller);
+        PortEnd end = parts.port(connector, port);
+        if (end == null) {
+            session.fail(Problem.NO_SUCH_PORT, "shard " + context.shard() + " does not run " + connector + "/" + port);
+        } else {
+            session.open(end, client, resume);
+        }
+        return session;
+    }
+
+    @Override
+    public void receive(ByteString frame) {
+        context.links.receive(frame);
+    }
+
+    @Override
+    public Turn turn(long nowNanos) {
+        context.nowNanos = nowNanos;
+        context.timers.start(nowNanos);
+        context.links.deliver(nowNanos);
+        context.timers.runDue(nowNanos);
+        for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
+            context.firing.remove().run();
+            if (context.journal.size() > RECORD_BYTES) {
+                break;
+            }
+        }
+        drain(context.sweeping);
+        drain(context.reporting);
+        drain(context.closing);
+        context.timers.start(nowNanos);
+        List<Turn.Frame> frames = new ArrayList<>();
+        context.links.flush(nowNanos, (shard, bytes) -> frames.add(new Turn.Frame(shard, bytes)));
+        List<Runnable> afterCommit = context.takeAfterCommit();
+        boolean nothingToSave = afterCommit.isEmpty() && context.journal.isEmpty();
+        return new Result(frames, nothingToSave ? null : context.journal.finishRecord(), afterCommit);
+    }
+
+    @Override
+    public long nextTurnNanos() {
+        return context.hasWork()
+                ? context.nowNanos
+                : context.links.dueNanos(context.timers.dueNanos(context.nowNanos + LONGEST_SLEEP_NANOS));
+    }
+
+    @Override
+    public Admin admin() {
+        return parts;
+    }
+
+    private static void drain(Deque<Runnable> queue) {
+        while (!queue.isEmpty()) {
+            queue.remove().run();
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package dev.tidelock.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One deployment on a leader: its regions and ends, and the budgets that they share. */
+final class LivePart {
+    /** How long after a failover a port without requests is not yet taken to have none. */
+    private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+
+    /** Steps that serve no port, for each period of rest. A ring that turns for ever gets no more than this. */
+    private static final int IDLE_STEPS = 64;
+
+    final Context context;
+    final PartStore store;
+    final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
+    long waitingBytes;
+    long keptBytes;
+
+    private final Map<Integer, Region> regions = new LinkedHashMap<>();
+    private final List<OwnEnd> ends = new ArrayList<>();
+    private final Map<String, PortEnd> ports = new LinkedHashMap<>();
+    private final Map<String, BufferHalf> halves = new LinkedHashMap<>();
+    private final Set<Region> resting = new LinkedHashSet<>();
+    private final Chore rest;
+    private long idleSteps;
+    private int repeatPeriods;
+    private boolean removed;
+
+    LivePart(Context context, PartStore store) {
+        this.context = context;
+        this.store = store;
+        this.rest = new Chore(context.timers.afterMillis(10), () -> allowIdleSteps(IDLE_STEPS));
+        Map<String, Buffer> buffers = new HashMap<>();
+        store.part().buffers().forEach(buffer -> buffers.put(buffer.name(), buffer));
+        for (Fragment fragment : store.part().fragments()) {
+            Region region = new Region(this, fragment);
+            regions.put(region.id, region);
+            fragment.ends().forEach(end -> addEnd(region, buffers));
+            region.schedule();
+        }
+        joinBuffers();
+        store.prepared().forEach(share -> region(share.round().region()).voter.recover(share));
+        for (Effect.Commit commit : store.commits()) {
+            context.count(Counter.RECOVERED_COMMITS);
+            region(commit.round().region()).commits.keep(commit);
+        }
+        awaitRepeats();
+        noteActivity();
+    }
+
+    long deployment() {
+        return store.part().deployment();
+    }
+
+    Region region(int id) {
+        return requireNonNull(regions.get(id));
+    }
+
+    List<OwnEnd> ends() {
+        return ends;
+    }
+
+    OwnEnd end(int index) {
+        return ends.get(index);
+    }
+
+    @Nullable
+    PortEnd port(String name) {
+        return ports.get(name);
+    }
+
+    boolean isRunning() {
+        return store.stage() == Stage.RUNNING && !removed;
+    }
+
+    /** Whether it still talks to its neighbours, as a frozen part must until its rounds are over. */
+    boolean isAlive() {
+        return store.stage() != Stage.DISCARDED && !removed;
+    }
+
+    boolean isDrained() {
+        return !isAlive()
+                || (!isRunning()
+                        && store.prepared().isEmpty()
+                        && store.commits().isEmpty()
+                        && halves.values().stream().noneMatch(BufferHalf::hasItemsOnTheirWay));
+    }
+
+    boolean isAwaitingRepeats() {
+        return repeatPeriods > 0;
+    }
+
+    void write(Effect effect) {
+        context.journal.write(store, effect);
+    }
+
+    void enter(Stage stage) {
+        if (store.stage() == stage || !isAlive()) {
+            return;
+        }
+        write(new Effect.Enter(stage));
+        if (stage == Stage.RUNNING) {
+            awaitRepeats();
+        } else {
+            regions.values().forEach(region -> region.decider.giveUp());
+            for (PortEnd port : ports.values()) {
+                port.lanes().forEach(lane -> lane.endSessions(Problem.NO_SUCH_PORT, "the connector is being changed"));
+            }
+        }
+        ends.forEach(LiveEnd::changed);
+    }
+
+    void remove() {
+        enter(Stage.DISCARDED);
+        write(new Effect.Remove());
+        removed = true;
+    }
+
+    /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */
+    boolean hasRoomToWait(Value value, boolean next) {
+        return waitingBytes + value.size() <= (next ? 2 : 1) * Limits.WAITING_BYTES;
+    }
+
+    /** Something has come from outside, which may set items moving through all the buffers. */
+    void noteActivity() {
+        allowIdleSteps(IDLE_STEPS + 2L * ends.size());
+    }
+
+    boolean mayFire(Region region) {
+        if (idleSteps <= 0) {
+            resting.add(region);
+            rest.schedule();
+        }
+        return idleSteps > 0;
+    }
+
+    void noteStep(boolean servesPort) {
+        if (servesPort) {
+            noteActivity();
+        } else {
+            idleSteps--;
+        }
+    }
+
+    void stepHappened(List<Hold> holds) {
+        long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
+        context.count(Counter.STEPS);
+        if (Journal.isNegotiated(stepId)) {
+            context.count(Counter.NEGOTIATED_STEPS);
+        }
+        if (!tracers.isEmpty() && !holds.isEmpty()) {
+            List<TracedStep.Use> uses = holds.stream()
+                    .filter(hold -> hold.role() != Hold.Role.REASON)
+                    .map(hold -> new TracedStep.Use(
+                            hold.end().kind(), hold.end().definition.name(), hold.value()))
+                    .toList();
+            TracedStep step = new TracedStep(stepId, Journal.isNegotiated(stepId), uses);
+            context.afterCommit(() -> List.copyOf(tracers).forEach(tracer -> tracer.accept(step)));
+        }
+    }
+
+    Set<Integer> neighbours() {
+        Set<Integer> neighbours = new TreeSet<>();
+        regions.values().forEach(region -> neighbours.addAll(region.tree.neighbours()));
+        halves.values().forEach(half -> neighbours.add(half.peer));
+        return neighbours;
+    }
+
+    void greet(int neighbour) {
+        regions.values().forEach(region -> region.tree.greet(neighbour));
+        halves.values().stream().filter(half -> half.peer == neighbour).forEach(BufferHalf::greet);
+    }
+
+    void lose(int neighbour) {
+        regions.values().forEach(region -> region.tree.lose(neighbour));
+    }
+
+    void receive(int neighbour, Messages.Message message) {
+        if (message.hasItems()) {
+            ((BufferHalf.Reading) half(message.getItems().getBuffer())).receive(message.getItems());
+        } else if (message.hasCredit()) {
+            ((BufferHalf.Writing) half(message.getCredit().getBuffer())).receive(message.getCredit());
+        } else {
+            region(message.getRegion()).receive(neighbour, message);
+        }
+    }
+
+    private BufferHalf half(String buffer) {
+        return requireNonNull(halves.get(buffer));
+    }
+
+    private void addEnd(Region region, Map<String, Buffer> buffers) {
+        EndStore stored = store.ends().get(ends.size());
+        String name = stored.end().name();
+        int index = region.own.ends.size();
+        OwnEnd end = switch (stored.end().kind()) {
+            case PUT, TAKE -> ports.computeIfAbsent(name, absent -> new PortEnd(stored, region, index));
+            case PUSH, POP -> new BufferEnd(stored, region, index, requireNonNull(buffers.get(name)));
+            case CELL -> new OwnEnd(stored, region, index);
+        };
+        ends.add(end);
+        region.own.ends.add(end);
+    }
+
+    private void joinBuffers() {
+        Map<String, BufferEnd> firstEnds = new HashMap<>();
+        for (OwnEnd own : ends) {
+            if (own instanceof BufferEnd end) {
+                if (end.buffer.writerShard() != end.buffer.readerShard()) {
+                    end.half = BufferHalf.of(end);
+                    halves.put(end.buffer.name(), end.half);
+                }
+                end.twin = firstEnds.putIfAbsent(end.buffer.name(), end);
+                if (end.twin != null) {
+                    end.twin.twin = end;
+                }
+                end.lane.refresh();
+            }
+        }
+    }
+
+    private void awaitRepeats() {
+        if (ports.values().stream().anyMatch(port -> !port.lanes().isEmpty())) {
+            repeatPeriods++;
+            context.timers.after(REPEAT_NANOS, () -> {
+                repeatPeriods--;
+                ports.values().forEach(LiveEnd::changed);
+            });
+        }
+    }
+
+    private void allowIdleSteps(long steps) {
+        idleSteps = Math.max(idleSteps, steps);
+        if (!resting.isEmpty()) {
+            resting.forEach(Region::schedule);
+            resting.clear();
+        }
+    }
+}

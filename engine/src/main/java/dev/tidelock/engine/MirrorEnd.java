@@ -1,0 +1,136 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Ring;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An end of another fragment, as its offers describe it. It may be stale, which costs only a short round. */
+final class MirrorEnd extends LiveEnd {
+    private final Map<Integer, MirrorLane> lanes = new LinkedHashMap<>();
+    private @Nullable Value content;
+    private @Nullable Chain offeredOwner;
+    private boolean blocked = true;
+    private boolean certain;
+
+    /** When a lower decider last used the end, on the clock of {@link Context#ticket}. */
+    long busyTicket;
+
+    MirrorEnd(End definition, Region region, Piece piece, int index) {
+        super(definition, region, piece, index);
+    }
+
+    void update(Messages.EndOffer offer) {
+        blocked = offer.getBlocked();
+        certain = offer.getCertain();
+        offeredOwner = offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
+        if (offer.getBusy()) {
+            busy = true;
+            busyTicket = region.context.ticket();
+        }
+        if (offer.getContentChanged()) {
+            content = offer.hasContent() ? Wire.value(offer.getContent()) : null;
+            contentUnreported = true;
+        }
+        for (Messages.LaneOffer laneOffer : offer.getLanesList()) {
+            MirrorLane lane =
+                    lanes.computeIfAbsent(laneOffer.getLane(), id -> new MirrorLane(id, laneOffer.getPosition()));
+            lane.update(laneOffer);
+            if (laneOffer.getLimit() == lane.cursor && laneOffer.getPosition() == lane.cursor) {
+                lanes.remove(lane.id);
+            }
+        }
+        changed();
+    }
+
+    /** Applies a use that this shard has committed, ahead of the offer that will say the same. */
+    void committed(Hold use) {
+        if (use.lane() instanceof MirrorLane lane) {
+            lane.items.dropBefore(use.index() + 1);
+            lane.refresh();
+        } else if (kind() == End.Kind.CELL) {
+            content = use.value();
+        }
+    }
+
+    @Override
+    Collection<? extends Lane> lanes() {
+        return lanes.values();
+    }
+
+    @Override
+    @Nullable
+    Value settledContent() {
+        return content;
+    }
+
+    @Override
+    boolean isBlocked() {
+        return blocked || broken || piece.overdueRounds > 0;
+    }
+
+    @Override
+    boolean isCertain() {
+        return certain && uses == 0;
+    }
+
+    @Override
+    @Nullable
+    Chain knownOwner() {
+        return offeredOwner == null ? owner : offeredOwner;
+    }
+
+    private final class MirrorLane extends Lane {
+        /** It starts at the position. A sink's stays empty. */
+        private final Ring<Value> items;
+
+        private long limit;
+
+        MirrorLane(int id, long position) {
+            super(MirrorEnd.this, id);
+            items = new Ring<>(position);
+        }
+
+        void update(Messages.LaneOffer offer) {
+            limit = offer.getLimit();
+            items.dropBefore(offer.getPosition());
+            long index = limit - offer.getItemsCount();
+            items.dropFrom(index);
+            offered = Math.min(offered, index);
+            for (Messages.Item item : offer.getItemsList()) {
+                if (index >= items.start()) {
+                    items.set(index, Wire.value(item));
+                }
+                index++;
+            }
+            refresh();
+        }
+
+        /** A lane that was dropped meanwhile must not be heard of again, since another may have its id. */
+        @Override
+        void rewind() {
+            if (lanes.get(id) == this) {
+                super.rewind();
+            }
+        }
+
+        @Override
+        long position() {
+            return items.start();
+        }
+
+        @Override
+        long limit() {
+            return Math.max(limit, position());
+        }
+
+        @Override
+        Value item(long index) {
+            return items.at(index);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Tells the parent what the subtree can do: each fragment's sketch once, and after that what changes at its ends.
+ * Nothing here is logged, and an offer binds nobody.
+ */
+final class Offers {
+    private static final int ITEMS_PER_LANE = 4096;
+    private static final long BYTES_PER_LANE = 4L << 20;
+
+    private final Region region;
+    private final Chore send;
+    private final List<LiveEnd> unreported = new ArrayList<>(0);
+    private final List<Integer> withdrawn = new ArrayList<>(0);
+    private boolean complete;
+
+    Offers(Region region) {
+        this.region = region;
+        this.send = new Chore(region.context.reporting::add, this::send);
+    }
+
+    /** There is a new parent, or none. */
+    void restart() {
+        complete = true;
+        region.subtree.pieces().forEach(piece -> piece.offered = false);
+        send.schedule();
+    }
+
+    void reportPieces() {
+        send.schedule();
+    }
+
+    void withdraw(Piece piece) {
+        if (piece.offered) {
+            piece.offered = false;
+            withdrawn.add(piece.shard());
+        }
+    }
+
+    void report(LiveEnd end) {
+        if (end.piece.offered && !end.unreported) {
+            end.unreported = true;
+            unreported.add(end);
+            send.schedule();
+        }
+    }
+
+    /** The lanes of a lossy sink are its own affair: it always accepts. */
+    void report(Lane lane) {
+        if (lane.end.piece.offered && !lane.unreported && !lane.end.definition.lossy()) {
+            lane.unreported = true;
+            lane.end.unreportedLanes.add(lane);
+            report(lane.end);
+        }
+    }
+
+    private void send() {
+        int parent = region.tree.parent();
+        Messages.Offer.Builder offer =
+                Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
+        for (Piece piece : region.subtree.pieces()) {
+            if (!piece.offered && parent != Tree.NO_PARENT) {
+                offer.addSketches(
+                        Messages.Sketch.newBuilder().addAllRoute(piece.route).setFragment(piece.sketch()));
+                reportWhole(piece);
+            }
+        }
+        for (LiveEnd end : unreported) {
+            if (end.piece.offered) {
+                offer.addEnds(describe(end));
+            }
+            end.unreportedLanes.forEach(lane -> lane.unreported = false);
+            end.unreportedLanes.clear();
+            end.unreported = false;
+        }
+        unreported.clear();
+        withdrawn.clear();
+        complete = false;
+        if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
+            region.tree.tell();
+            region.send(parent, Messages.Message.newBuilder().setOffer(offer));
+        }
+    }
+
+    private void reportWhole(Piece piece) {
+        piece.offered = true;
+        for (LiveEnd end : piece.ends) {
+            end.contentUnreported = true;
+            report(end);
+            for (Lane lane : end.lanes()) {
+                lane.offered = Long.MIN_VALUE;
+                if (lane.limit() > lane.position()) {
+                    report(lane);
+                }
+            }
+        }
+    }
+
+    private static Messages.EndOffer.Builder describe(LiveEnd end) {
+        Messages.EndOffer.Builder offer = Messages.EndOffer.newBuilder()
+                .setShard(end.piece.shard())
+                .setEnd(end.index)
+                .setBlocked(end.isBlocked())
+                .setCertain(end.isCertain())
+                .setBusy(end.busy);
+        end.busy = false;
+        Chain owner = end.knownOwner();
+        if (owner != null) {
+            offer.setOwnerShard(owner.shard()).setOwnerTerm(owner.term());
+        }
+        if (end.kind() == End.Kind.CELL && end.contentUnreported) {
+            end.contentUnreported = false;
+            offer.setContentChanged(true);
+            Value content = end.settledContent();
+            if (content != null) {
+                offer.setContent(Wire.item(content));
+            }
+        }
+        end.unreportedLanes.sort(Comparator.comparingLong(lane -> lane.since));
+        end.unreportedLanes.forEach(lane -> offer.addLanes(describe(lane)));
+        return offer;
+    }
+
+    private static Messages.LaneOffer.Builder describe(Lane lane) {
+        long position = lane.position();
+        long limit = Math.max(position, lane.limit());
+        Messages.LaneOffer.Builder offer =
+                Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
+        if (!lane.end.kind().source()) {
+            return offer.setLimit(limit);
+        }
+        long next = Math.clamp(lane.offered, position, limit);
+        while (next < Math.min(limit, position + ITEMS_PER_LANE)
+                && Windows.admits(next - position, lane.item(next), BYTES_PER_LANE)) {
+            offer.addItems(Wire.item(lane.item(next++)));
+        }
+        lane.offered = next;
+        return offer.setLimit(next);
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tidelock.engine;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An end whose durable state is in this shard. As it stands it is a cell; ports and buffers add their lanes. */
+class OwnEnd extends LiveEnd {
+    final EndStore store;
+    long flowed;
+
+    OwnEnd(EndStore store, Region region, int index) {
+        super(store.end(), region, region.own, index);
+        this.store = store;
+    }
+
+    @Override
+    Collection<? extends Lane> lanes() {
+        return List.of();
+    }
+
+    @Nullable
+    Lane lane(int id) {
+        return null;
+    }
+
+    @Override
+    @Nullable
+    Value settledContent() {
+        return store.content();
+    }
+
+    @Override
+    @Nullable
+    Chain knownOwner() {
+        return owner;
+    }
+
+    @Override
+    boolean isBlocked() {
+        return broken || !region.part.isRunning() || (definition.lossy() && first() == null && !isKnown());
+    }
+
+    @Override
+    boolean isCertain() {
+        return uses == 0 && reserved == 0 && isKnown();
+    }
+
+    /** Whether the end is truly as it looks, and will stay so for a step that relies on it. */
+    boolean isKnown() {
+        return true;
+    }
+
+    /** Whether the end holds as many bytes as it may. */
+    boolean isOverLimit() {
+        return false;
+    }
+
+    /** Whether a step that reserved room here can have it now. */
+    boolean hasRoomFor(RoundId round) {
+        return first() != null && !broken && (owner == null || owner.equals(Chain.of(round)));
+    }
+
+    /** The hold with which a step gives this sink an item now: a lossy sink without room drops it. */
+    Hold sink(int step, long stepId, @Nullable Value value) {
+        return first() == null
+                ? Hold.of(this, Hold.Role.REASON, step, stepId, value)
+                : Hold.use(this, first(), step, stepId, value, null);
+    }
+
+    /** The durable form of a hold. Only what cannot be worked out again is in it. */
+    Effect.Use effect(Hold hold) {
+        Lane lane = hold.lane();
+        boolean getsValue = !kind().source() && hold.role() == Hold.Role.USE;
+        return new Effect.Use(
+                store.index(),
+                lane == null ? 0 : lane.id,
+                hold.stepId(),
+                kind() == End.Kind.PUT ? fingerprint(hold.value()) : 0,
+                getsValue ? hold.value() : null,
+                hold.refusal());
+    }
+
+    /** Makes a use happen that was never held. */
+    void fire(Hold use) {
+        Lane lane = use.lane();
+        if (lane != null) {
+            lane.advancePast(use.index());
+        }
+        commit(use);
+    }
+
+    /** Makes a use happen that the lane has advanced past. */
+    void commit(Hold use) {
+        Lane lane = use.lane();
+        checkState(lane == null || lane.position() == use.index(), "%s is used out of order", definition);
+        Effect.Use effect = effect(use);
+        region.part.write(effect);
+        applied(use, effect, false);
+    }
+
+    /**
+     * Follows up a use that the store has applied.
+     *
+     * @param durable whether it is saved already, so that answers need not wait for this turn's record
+     */
+    void applied(Hold use, Effect.Use effect, boolean durable) {
+        flowed++;
+        contentUnreported = true;
+        region.offers.report(this);
+        Lane lane = use.lane();
+        if (lane != null) {
+            lane.refresh();
+        }
+    }
+}

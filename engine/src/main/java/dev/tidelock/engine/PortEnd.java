@@ -1,0 +1,88 @@
+package dev.tidelock.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A port. It has a lane for each client. */
+final class PortEnd extends OwnEnd {
+    private final Map<String, Integer> clients = new HashMap<>();
+    private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
+    private int nextLane;
+
+    /** Lanes that keep as many bytes as they may. */
+    int lanesOverLimit;
+
+    PortEnd(EndStore store, Region region, int index) {
+        super(store, region, index);
+        for (Ledger ledger : store.ledgers()) {
+            add(ledger);
+        }
+    }
+
+    Operation operation() {
+        return kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
+    }
+
+    /** The client's lane, which is made if need be; null if the port has all the clients it may. */
+    @Nullable
+    ClientLane laneOf(String client) {
+        if (!clients.containsKey(client)) {
+            if (clients.size() >= Limits.CLIENTS_PER_PORT) {
+                return null;
+            }
+            region.part.write(new Effect.AddClient(store.index(), nextLane, client, 0));
+            add(store.ledger(nextLane));
+        }
+        return lanes.get(clients.get(client));
+    }
+
+    void forget(ClientLane lane) {
+        clients.remove(lane.ledger.client());
+        lanes.remove(lane.id);
+        region.part.write(new Effect.ForgetClient(store.index(), lane.id));
+    }
+
+    @Override
+    Collection<ClientLane> lanes() {
+        return lanes.values();
+    }
+
+    @Override
+    @Nullable
+    ClientLane lane(int id) {
+        return lanes.get(id);
+    }
+
+    /** Just after a failover, clients have yet to repeat what they were waiting for. */
+    @Override
+    boolean isKnown() {
+        return !isOverLimit() && (lanes.isEmpty() || !region.part.isAwaitingRepeats());
+    }
+
+    @Override
+    boolean isOverLimit() {
+        return lanesOverLimit > 0;
+    }
+
+    @Override
+    void applied(Hold use, Effect.Use effect, boolean durable) {
+        ((ClientLane) requireNonNull(use.lane())).settled(use.index(), effect, durable);
+        super.applied(use, effect, durable);
+    }
+
+    private void add(Ledger ledger) {
+        clients.put(ledger.client(), ledger.lane());
+        lanes.put(ledger.lane(), new ClientLane(this, ledger));
+        nextLane = Math.max(nextLane, ledger.lane() + 1);
+    }
+}

@@ -1,0 +1,186 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of a client to its lane. Everything that it tells its caller waits for a commit, unless durable. */
+final class PortSession implements Session {
+    /** Longer timeouts are cut to this, which keeps deadlines clear of overflow. */
+    private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
+
+    /** This session and no other, which is who waits for nearly every request. */
+    final List<PortSession> alone = List.of(this);
+
+    private final Context context;
+    private final Caller caller;
+
+    /** Null before the session has opened, and after it has ended. */
+    private @Nullable ClientLane lane;
+
+    private boolean announced;
+    private boolean closed;
+    private long lowestSeq = Long.MAX_VALUE;
+    private long highestSeq;
+
+    PortSession(Context context, Caller caller) {
+        this.context = context;
+        this.caller = caller;
+    }
+
+    void open(PortEnd port, String client, boolean resume) {
+        ClientLane opened = port.laneOf(client);
+        if (opened == null) {
+            fail(Problem.TOO_MANY, "the port has " + Limits.CLIENTS_PER_PORT + " clients already");
+            return;
+        }
+        if (resume) {
+            opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
+        }
+        lane = opened;
+        opened.sessions.add(this);
+        if (resume) {
+            opened.whenNotHeld(() -> announce(port));
+        } else {
+            announce(port);
+        }
+    }
+
+    @Override
+    public void put(long seq, Value value, long timeoutNanos) {
+        if (value.size() > Limits.VALUE_BYTES) {
+            reject(
+                    seq,
+                    Problem.TOO_LARGE,
+                    "the value has " + value.size() + " bytes; the limit is " + Limits.VALUE_BYTES);
+        } else {
+            request(End.Kind.PUT, seq, value, timeoutNanos);
+        }
+    }
+
+    @Override
+    public void take(long seq, long timeoutNanos) {
+        request(End.Kind.TAKE, seq, null, timeoutNanos);
+    }
+
+    @Override
+    public void done(long seq) {
+        if (lane != null) {
+            lane.done(this, seq);
+        }
+    }
+
+    @Override
+    public void cancel() {
+        ClientLane open = lane;
+        if (open != null) {
+            open.requestsOf(this, lowestSeq, highestSeq).forEach(request -> open.expire(this, request));
+        }
+    }
+
+    @Override
+    public void forget() {
+        ClientLane open = lane;
+        if (open != null) {
+            withdrawAll(open);
+            open.whenNotHeld(() -> {
+                if (lane != null) {
+                    open.forget();
+                }
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        end();
+    }
+
+    void noteWaiting(long seq) {
+        lowestSeq = Math.min(lowestSeq, seq);
+        highestSeq = Math.max(highestSeq, seq);
+    }
+
+    void answer(long seq, Effect.Use outcome, boolean durable) {
+        Runnable answer = () -> {
+            if (closed) {
+                return;
+            }
+            String refusal = outcome.refusal();
+            if (refusal == null) {
+                caller.completed(seq, outcome.step(), Journal.isNegotiated(outcome.step()), outcome.value());
+            } else {
+                caller.refused(seq, refusal);
+            }
+        };
+        if (durable && announced) {
+            context.closing.add(answer);
+        } else {
+            context.afterCommit(answer);
+        }
+    }
+
+    void reject(long seq, Problem problem, String message) {
+        tell(listener -> listener.rejected(seq, problem, message));
+    }
+
+    void fail(Problem problem, String message) {
+        end();
+        tell(listener -> {
+            closed = true;
+            listener.failed(problem, message);
+        });
+    }
+
+    void tell(Consumer<Caller> message) {
+        context.afterCommit(() -> {
+            if (!closed) {
+                message.accept(caller);
+            }
+        });
+    }
+
+    private void announce(PortEnd port) {
+        if (lane != null) {
+            long nextSeq = lane.ledger.nextSeq();
+            long done = lane.ledger.done();
+            tell(listener -> {
+                announced = true;
+                listener.opened(port.operation(), nextSeq, done);
+            });
+        }
+    }
+
+    private void request(End.Kind kind, long seq, @Nullable Value value, long timeoutNanos) {
+        if (lane == null) {
+            return;
+        }
+        if (lane.end.kind() != kind) {
+            String expected = kind == End.Kind.PUT ? "an output: take from it" : "an input: put to it";
+            reject(seq, Problem.WRONG_DIRECTION, "the port " + lane.end.definition.name() + " is " + expected);
+        } else {
+            lane.request(
+                    this,
+                    seq,
+                    value,
+                    timeoutNanos == NO_TIMEOUT ? NO_TIMEOUT : Math.min(timeoutNanos, LONGEST_TIMEOUT_NANOS));
+        }
+    }
+
+    private void end() {
+        if (lane != null) {
+            withdrawAll(lane);
+            lane.sessions.remove(this);
+            lane = null;
+        }
+    }
+
+    private void withdrawAll(ClientLane open) {
+        open.requestsOf(this, lowestSeq, highestSeq).forEach(request -> open.withdraw(this, request));
+    }
+}

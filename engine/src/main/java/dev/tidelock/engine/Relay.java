@@ -1,0 +1,82 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.RoundId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Moves phase 2's messages one hop along their routes, or hands them over where they end. It keeps no state. */
+final class Relay {
+    private final Region region;
+    private final int shard;
+
+    Relay(Region region) {
+        this.region = region;
+        this.shard = region.context.shard();
+    }
+
+    /** Passes each neighbour the shares that lie behind it, and prepares this fragment's own. */
+    void forward(Messages.Prepare prepare) {
+        Map<Integer, List<Messages.Share>> byNeighbour = new TreeMap<>();
+        for (Messages.Share share : prepare.getSharesList()) {
+            if (share.getRouteList().getLast() == shard) {
+                region.voter.prepare(Wire.roundId(region.id, prepare.getRound()), share, prepare.getItemsList());
+            } else {
+                byNeighbour
+                        .computeIfAbsent(nextHop(share.getRouteList()), hop -> new ArrayList<>())
+                        .add(share);
+            }
+        }
+        byNeighbour.forEach((neighbour, shares) -> region.send(
+                neighbour,
+                Messages.Message.newBuilder()
+                        .setPrepare(shares.size() == prepare.getSharesCount() ? prepare : narrow(prepare, shares))));
+    }
+
+    void send(Messages.Notice.Kind kind, RoundId round, List<Integer> route, int prefix) {
+        forward(Messages.Notice.newBuilder()
+                .setKind(kind)
+                .setRound(Wire.round(round))
+                .addAllRoute(route)
+                .setPrefix(prefix)
+                .build());
+    }
+
+    void forward(Messages.Notice notice) {
+        List<Integer> route = notice.getRouteList();
+        if (route.getLast() != shard) {
+            region.context.closing.add(() ->
+                    region.send(nextHop(route), Messages.Message.newBuilder().setNotice(notice)));
+            return;
+        }
+        RoundId round = Wire.roundId(region.id, notice.getRound());
+        switch (notice.getKind()) {
+            case VOTE -> region.decider.vote(round, route.getFirst(), notice.getPrefix());
+            case DECISION -> region.voter.decided(round, notice.getPrefix(), route.reversed());
+            case ACKNOWLEDGEMENT -> {
+                region.commits.acknowledge(round, route.getFirst());
+                region.decider.acknowledge(round, route.getFirst());
+            }
+            case QUESTION -> region.commits.answer(round, route.reversed());
+            case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown notice " + notice);
+        }
+    }
+
+    private int nextHop(List<Integer> route) {
+        return route.get(route.indexOf(shard) + 1);
+    }
+
+    /** Items that none of the shares gets are left blank, which keeps the numbers of the others. */
+    private static Messages.Prepare narrow(Messages.Prepare prepare, List<Messages.Share> shares) {
+        boolean[] needed = new boolean[prepare.getItemsCount() + 1];
+        shares.forEach(share -> share.getNeedsList().forEach(need -> needed[need.getItem()] = true));
+        Messages.Prepare.Builder narrowed =
+                Messages.Prepare.newBuilder().setRound(prepare.getRound()).addAllShares(shares);
+        for (int index = 0; index < prepare.getItemsCount(); index++) {
+            narrowed.addItems(needed[index + 1] ? prepare.getItems(index) : Messages.Item.getDefaultInstance());
+        }
+        return narrowed.build();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An operation that is not settled, with the sessions that wait for its answer. */
+final class Request {
+    final long seq;
+
+    /** Of a put's value; 0 for a take. */
+    final long fingerprint;
+
+    /** Null for a take, and for a put that is known only from a prepared round in the log. */
+    @Nullable
+    Value value;
+
+    /** Its timeout has passed, so it is refused as soon as it is first in its lane and not held. */
+    boolean expired;
+
+    private List<PortSession> sessions = List.of();
+
+    Request(long seq, long fingerprint) {
+        this.seq = seq;
+        this.fingerprint = fingerprint;
+    }
+
+    List<PortSession> sessions() {
+        return sessions;
+    }
+
+    void add(PortSession session) {
+        if (sessions.isEmpty()) {
+            expired = false;
+            sessions = session.alone;
+        } else if (!sessions.contains(session)) {
+            sessions = new ArrayList<>(sessions);
+            sessions.add(session);
+        }
+    }
+
+    void remove(PortSession session) {
+        sessions = sessions.stream().filter(other -> other != session).toList();
+    }
+
+    /** Lets go of everything, since a timer may refer to the request for a long time yet. */
+    void clear() {
+        sessions = List.of();
+        value = null;
+    }
+}

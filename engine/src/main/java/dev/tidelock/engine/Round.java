@@ -1,0 +1,111 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A run of steps that this shard is to decide. It is open for more steps until the end of the turn. */
+final class Round {
+    private static final int MOST_STEPS = 4096;
+    private static final int MOST_BYTES = 1 << 20;
+
+    final RoundId id;
+    final long startNanos;
+
+    /** In the order of their steps. */
+    final List<Hold> holds = new ArrayList<>();
+
+    /** Earlier rounds that hold some of the same ends. This one is void unless they commit in full. */
+    final Set<Round> predecessors = new LinkedHashSet<>();
+
+    final Map<Piece, Messages.Share.Builder> shares = new LinkedHashMap<>();
+    final Set<Piece> yetToVote = new LinkedHashSet<>();
+    int steps;
+    long bytes;
+
+    /** The shortest prefix that anyone has voted for. */
+    int prefix = Integer.MAX_VALUE;
+
+    boolean open = true;
+    boolean decided;
+    boolean reservesRoom;
+
+    /** It has given up its reservations, so that a silent voter keeps nobody else from a sink. */
+    boolean overdue;
+
+    private final Messages.Prepare.Builder prepare = Messages.Prepare.newBuilder();
+    private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
+
+    Round(RoundId id, long startNanos) {
+        this.id = id;
+        this.startNanos = startNanos;
+    }
+
+    boolean hasRoom() {
+        return open && steps < MOST_STEPS && bytes < MOST_BYTES;
+    }
+
+    boolean isCutShort() {
+        return prefix < steps;
+    }
+
+    void add(Hold hold) {
+        LiveEnd end = hold.end();
+        if (!end.piece.isOwn()) {
+            shares.computeIfAbsent(
+                            end.piece, piece -> Messages.Share.newBuilder().addAllRoute(piece.route))
+                    .addNeeds(need(hold));
+        }
+        reservesRoom |= hold.role() == Hold.Role.ROOM;
+        holds.add(hold);
+        end.acquire(hold, Chain.of(id), id.number());
+    }
+
+    Messages.Prepare close() {
+        open = false;
+        yetToVote.addAll(shares.keySet());
+        shares.values().forEach(prepare::addShares);
+        return prepare.setRound(Wire.round(id)).build();
+    }
+
+    private Messages.Need need(Hold hold) {
+        LiveEnd end = hold.end();
+        Messages.Need.Builder need = Messages.Need.newBuilder()
+                .setStep(hold.step())
+                .setStepId(hold.stepId())
+                .setEnd(end.index)
+                .setAfter(end.lastRound);
+        if (hold.role() == Hold.Role.REASON) {
+            return need.setReason(true).setExpected(end.digest()).build();
+        }
+        Lane lane = hold.lane();
+        if (lane != null) {
+            need.setLane(lane.id).setIndex(hold.index());
+        }
+        if (hold.refusal() != null) {
+            need.setRefusal(hold.refusal());
+        }
+        Value value = hold.value();
+        if (end.kind().source()) {
+            return need.setExpected(LiveEnd.fingerprint(value)).build();
+        }
+        if (end.kind() == End.Kind.CELL) {
+            need.setExpected(end.digest());
+        }
+        return need.setItem(value == null ? 0 : itemNumbers.computeIfAbsent(value, this::addItem))
+                .build();
+    }
+
+    private int addItem(Value value) {
+        bytes += value.size();
+        return prepare.addItems(Wire.item(value)).getItemsCount();
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidelock.engine.store;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to a shard's durable state. The log, snapshots and holdings are all lists of these.
+ *
+ * <p>Effects apply to the part last selected or installed. An {@code end} is numbered through the part's fragments in
+ * order, and a {@code lane} numbers a client within its port.
+ */
+public sealed interface Effect {
+    record Select(long deployment) implements Effect {}
+
+    /** Adds and selects a part whose ends are all empty. {@code json} is {@code part} as it is stored. */
+    record Install(Part part, ByteString json) implements Effect {}
+
+    record Enter(Stage stage) implements Effect {}
+
+    record Remove() implements Effect {}
+
+    /** Keeps the holding of a port that this deployment no longer has. */
+    record Orphan(End.Kind kind, String name, long items, ByteString state) implements Effect {}
+
+    /** Step numbers below {@code limit} may have been given out. */
+    record ReserveSteps(long limit) implements Effect {}
+
+    record AddClient(int end, int lane, String name, long done) implements Effect {}
+
+    record ForgetClient(int end, int lane) implements Effect {}
+
+    record Done(int end, int lane, long seq) implements Effect {}
+
+    /**
+     * A step's effect on one end: it settles a client's next operation, adds to or takes from a buffer, or sets a
+     * cell. At a port it is also the outcome that is kept.
+     *
+     * @param fingerprint of a put's value, to tell a repeat from a conflict
+     * @param value what a take, a buffer or a cell gets
+     * @param refusal if not null, the operation was refused for this reason
+     */
+    record Use(
+            int end,
+            int lane,
+            long step,
+            long fingerprint,
+            @Nullable Value value,
+            @Nullable String refusal) implements Effect {}
+
+    /** Empties a buffer; its next item will have the number {@code index}. */
+    record Restart(int end, long index) implements Effect {}
+
+    /** Adds an item to a buffer other than by a step. */
+    record Append(int end, Value value) implements Effect {}
+
+    /** The other half of a split buffer has saved the items below {@code index}. */
+    record Delivered(int end, long index) implements Effect {}
+
+    /** A share of a run is held until its decision. {@code route} leads from the decider to this shard. */
+    record Prepare(RoundId round, List<Integer> route, List<Held> holds) implements Effect {}
+
+    /**
+     * One hold of a prepared share.
+     *
+     * @param step the place of its step in the run
+     * @param index the position in the lane that it will use
+     * @param reason whether the end is only relied upon, so that {@code use} is not applied
+     */
+    record Held(int step, long index, boolean reason, Use use) {}
+
+    /** Applies the first {@code prefix} steps of a prepared share, and drops the share. */
+    record Resolve(RoundId round, int prefix) implements Effect {}
+
+    /** No round of that decider up to this one may be prepared any more. */
+    record Mark(RoundId round) implements Effect {}
+
+    /** This shard has decided a round, and must tell the fragment at the end of each route. */
+    record Commit(RoundId round, int prefix, List<List<Integer>> routes) implements Effect {}
+
+    /** Every fragment has saved that commit. */
+    record Settle(RoundId round) implements Effect {}
+}

@@ -1,0 +1,95 @@
+package dev.tidelock.engine.store;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The durable state behind one end: a port's ledgers, a buffer's items or a cell's content. */
+public final class EndStore {
+    private final int index;
+    private final End end;
+    private final Map<Integer, Ledger> ledgers = new LinkedHashMap<>();
+    private final Items items;
+    private @Nullable Value content;
+
+    /** Both ends of a whole buffer are given the same {@code items}. */
+    EndStore(int index, End end, Items items) {
+        this.index = index;
+        this.end = end;
+        this.items = items;
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public End end() {
+        return end;
+    }
+
+    public Collection<Ledger> ledgers() {
+        return ledgers.values();
+    }
+
+    public Ledger ledger(int lane) {
+        return requireNonNull(ledgers.get(lane));
+    }
+
+    public Items items() {
+        return items;
+    }
+
+    public @Nullable Value content() {
+        return content;
+    }
+
+    /** How many acknowledged items would be lost with this end. */
+    public long undelivered() {
+        return items.size() + ledgers().stream().mapToLong(Ledger::keptItems).sum();
+    }
+
+    /** Gives the effects that rebuild this end, with a buffer's items numbered from {@code firstIndex}. */
+    public void describe(long firstIndex, Consumer<Effect> out) {
+        switch (end.kind()) {
+            case PUT, TAKE -> ledgers().forEach(ledger -> describe(ledger, out));
+            case PUSH, POP -> {
+                out.accept(new Effect.Restart(index, firstIndex));
+                for (long item = items.start(); item < items.end(); item++) {
+                    out.accept(new Effect.Append(index, items.at(item)));
+                }
+            }
+            case CELL -> out.accept(new Effect.Use(index, 0, 0, 0, content, null));
+        }
+    }
+
+    private void describe(Ledger ledger, Consumer<Effect> out) {
+        out.accept(new Effect.AddClient(index, ledger.lane(), ledger.client(), ledger.done()));
+        for (long seq = ledger.done() + 1; seq < ledger.nextSeq(); seq++) {
+            out.accept(ledger.outcome(seq));
+        }
+    }
+
+    void add(Ledger ledger) {
+        checkState(ledgers.put(ledger.lane(), ledger) == null, "lane %s is taken", ledger.lane());
+    }
+
+    void forget(int lane) {
+        ledgers.remove(lane);
+    }
+
+    void use(Effect.Use use) {
+        switch (end.kind()) {
+            case PUT, TAKE -> ledger(use.lane()).settle(use);
+            case PUSH -> items.add(requireNonNull(use.value()));
+            case POP -> items.dropBefore(items.start() + 1);
+            case CELL -> content = use.value();
+        }
+    }
+}

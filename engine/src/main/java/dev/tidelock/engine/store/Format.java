@@ -1,0 +1,40 @@
+package dev.tidelock.engine.store;
+
+/**
+ * The numbers in a stored record. A record is empty, or a version and then tagged effects. Each value is written once
+ * in a record, and referred to by number after that.
+ */
+final class Format {
+    static final int VERSION = 1;
+
+    static final int SELECT = 1;
+    static final int INSTALL = 2;
+    static final int ENTER = 3;
+    static final int REMOVE = 4;
+    static final int ORPHAN = 5;
+    static final int RESERVE_STEPS = 6;
+    static final int ADD_CLIENT = 7;
+    static final int FORGET_CLIENT = 8;
+    static final int DONE = 9;
+    static final int USE = 10;
+    static final int RESTART = 11;
+    static final int APPEND = 12;
+    static final int DELIVERED = 13;
+    static final int PREPARE = 14;
+    static final int RESOLVE = 15;
+    static final int MARK = 16;
+    static final int COMMIT = 17;
+    static final int SETTLE = 18;
+
+    static final int NO_VALUE = 0;
+    static final int NEW_JSON = 1;
+    static final int NEW_OPAQUE = 2;
+    static final int FIRST_EARLIER_VALUE = 3;
+
+    // The optional fields of a use, as bits.
+    static final int OTHER_STEP = 1;
+    static final int FINGERPRINT = 2;
+    static final int REFUSAL = 4;
+
+    private Format() {}
+}

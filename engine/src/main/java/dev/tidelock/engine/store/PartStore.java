@@ -1,0 +1,122 @@
+package dev.tidelock.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Part;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The durable state of one part: its ends, and the rounds that are not finished. */
+public final class PartStore {
+    private final Effect.Install install;
+    private final List<EndStore> ends = new ArrayList<>();
+    private final Map<RoundId, Effect.Prepare> prepared = new LinkedHashMap<>();
+    private final Map<RoundId, Effect.Commit> commits = new LinkedHashMap<>();
+    private final Map<Decider, RoundId> marks = new LinkedHashMap<>();
+    private final List<Effect.Orphan> orphans = new ArrayList<>();
+    private Stage stage = Stage.RUNNING;
+
+    private record Decider(int region, int shard) {
+        static Decider of(RoundId round) {
+            return new Decider(round.region(), round.shard());
+        }
+    }
+
+    PartStore(Effect.Install install) {
+        this.install = install;
+        Map<String, Items> buffers = new HashMap<>();
+        for (Fragment fragment : part().fragments()) {
+            for (End end : fragment.ends()) {
+                boolean buffer = end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP;
+                Items items = buffer ? buffers.computeIfAbsent(end.name(), name -> new Items()) : new Items();
+                ends.add(new EndStore(ends.size(), end, items));
+            }
+        }
+    }
+
+    public Part part() {
+        return install.part();
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    public List<EndStore> ends() {
+        return ends;
+    }
+
+    /** In the order in which they were prepared. */
+    public Collection<Effect.Prepare> prepared() {
+        return prepared.values();
+    }
+
+    public Collection<Effect.Commit> commits() {
+        return commits.values();
+    }
+
+    public List<Effect.Orphan> orphans() {
+        return orphans;
+    }
+
+    /** Whether the round is later than every round of its decider that was ever prepared here. */
+    public boolean isAboveMark(RoundId round) {
+        RoundId mark = marks.get(Decider.of(round));
+        return mark == null || round.isAfter(mark);
+    }
+
+    void apply(Effect effect) {
+        switch (effect) {
+            case Effect.Use use -> ends.get(use.end()).use(use);
+            case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
+            case Effect.Append append -> ends.get(append.end()).items().add(append.value());
+            case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
+            case Effect.Prepare prepare -> {
+                prepared.put(prepare.round(), prepare);
+                marks.put(Decider.of(prepare.round()), prepare.round());
+            }
+            case Effect.Resolve resolve -> resolve(resolve);
+            case Effect.Commit commit -> commits.put(commit.round(), commit);
+            case Effect.Settle settle -> commits.remove(settle.round());
+            case Effect.Mark mark -> marks.put(Decider.of(mark.round()), mark.round());
+            case Effect.AddClient add -> ends.get(add.end()).add(new Ledger(add.lane(), add.name(), add.done()));
+            case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
+            case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
+            case Effect.Orphan orphan -> orphans.add(orphan);
+            case Effect.Enter enter -> stage = enter.stage();
+            default -> throw new IllegalArgumentException("not an effect on a part: " + effect);
+        }
+    }
+
+    private void resolve(Effect.Resolve resolve) {
+        for (Effect.Held held : requireNonNull(prepared.remove(resolve.round())).holds()) {
+            if (held.step() < resolve.prefix() && !held.reason()) {
+                apply(held.use());
+            }
+        }
+    }
+
+    void describe(Consumer<Effect> out) {
+        out.accept(install);
+        out.accept(new Effect.Enter(stage));
+        Set<Items> described = new HashSet<>();
+        for (EndStore end : ends) {
+            if (described.add(end.items())) {
+                end.describe(end.items().start(), out);
+            }
+        }
+        orphans.forEach(out);
+        prepared().forEach(out);
+        marks.values().forEach(round -> out.accept(new Effect.Mark(round)));
+        commits().forEach(out);
+    }
+}

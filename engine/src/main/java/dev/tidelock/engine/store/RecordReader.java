@@ -1,0 +1,147 @@
+package dev.tidelock.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Json;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes what {@link RecordWriter} wrote. */
+public final class RecordReader {
+    private static final int AS_WRITTEN = -1;
+
+    private final CodedInputStream in;
+    private final int end;
+    private final List<Value> values = new ArrayList<>();
+    private long lastStep;
+
+    private RecordReader(ByteString record, int end) {
+        this.in = record.newCodedInput();
+        this.end = end;
+    }
+
+    public static void read(ByteString record, Consumer<Effect> out) {
+        readInto(AS_WRITTEN, record, out);
+    }
+
+    /** Reads the description of one end as if it had been written for {@code end}. */
+    public static void readInto(int end, ByteString record, Consumer<Effect> out) {
+        try {
+            new RecordReader(record, end).readAll(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void readAll(Consumer<Effect> out) throws IOException {
+        if (in.isAtEnd()) {
+            return;
+        }
+        int version = small();
+        if (version != Format.VERSION) {
+            throw new IOException("a record has format " + version + ", and this release reads " + Format.VERSION);
+        }
+        while (!in.isAtEnd()) {
+            out.accept(effect());
+        }
+    }
+
+    private Effect effect() throws IOException {
+        int tag = small();
+        return switch (tag) {
+            case Format.USE -> use();
+            case Format.SELECT -> new Effect.Select(number());
+            case Format.DONE -> new Effect.Done(end(), small(), number());
+            case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
+            case Format.DELIVERED -> new Effect.Delivered(end(), number());
+            case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));
+            case Format.RESOLVE -> new Effect.Resolve(round(), small());
+            case Format.COMMIT -> new Effect.Commit(round(), small(), list(this::route));
+            case Format.SETTLE -> new Effect.Settle(round());
+            case Format.MARK -> new Effect.Mark(round());
+            case Format.ADD_CLIENT -> new Effect.AddClient(end(), small(), in.readString(), number());
+            case Format.FORGET_CLIENT -> new Effect.ForgetClient(end(), small());
+            case Format.RESTART -> new Effect.Restart(end(), number());
+            case Format.RESERVE_STEPS -> new Effect.ReserveSteps(number());
+            case Format.INSTALL -> {
+                ByteString json = in.readBytes();
+                yield new Effect.Install(Json.read(json, Part.class), json);
+            }
+            case Format.ENTER -> new Effect.Enter(Stage.valueOf(in.readString()));
+            case Format.REMOVE -> new Effect.Remove();
+            case Format.ORPHAN ->
+                new Effect.Orphan(End.Kind.valueOf(in.readString()), in.readString(), number(), in.readBytes());
+            default -> throw new IOException("a record has the unknown effect " + tag);
+        };
+    }
+
+    private Effect.Held held() throws IOException {
+        return new Effect.Held(small(), number(), small() != 0, use());
+    }
+
+    private Effect.Use use() throws IOException {
+        int usedEnd = end();
+        int lane = small();
+        int fields = small();
+        lastStep += (fields & Format.OTHER_STEP) == 0 ? 0 : number();
+        long fingerprint = (fields & Format.FINGERPRINT) == 0 ? 0 : in.readFixed64();
+        String refusal = (fields & Format.REFUSAL) == 0 ? null : in.readString();
+        return new Effect.Use(usedEnd, lane, lastStep, fingerprint, value(), refusal);
+    }
+
+    private @Nullable Value value() throws IOException {
+        int form = small();
+        if (form == Format.NO_VALUE) {
+            return null;
+        }
+        if (form >= Format.FIRST_EARLIER_VALUE) {
+            return values.get(form - Format.FIRST_EARLIER_VALUE);
+        }
+        // The bytes are copied, or one item in a buffer would keep its whole record alive.
+        Value value = new Value(in.readBytes(), form == Format.NEW_OPAQUE);
+        values.add(value);
+        return value;
+    }
+
+    private RoundId round() throws IOException {
+        return new RoundId(small(), small(), number(), number());
+    }
+
+    private List<Integer> route() throws IOException {
+        return list(this::small);
+    }
+
+    private <T> List<T> list(Element<T> element) throws IOException {
+        List<T> list = new ArrayList<>();
+        for (int left = small(); left > 0; left--) {
+            list.add(element.read());
+        }
+        return list;
+    }
+
+    private int end() throws IOException {
+        int written = small();
+        return end == AS_WRITTEN ? written : end;
+    }
+
+    private int small() throws IOException {
+        return Math.toIntExact(number());
+    }
+
+    private long number() throws IOException {
+        return in.readSInt64();
+    }
+
+    private interface Element<T> {
+        T read() throws IOException;
+    }
+}

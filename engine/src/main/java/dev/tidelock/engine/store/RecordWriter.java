@@ -1,0 +1,173 @@
+package dev.tidelock.engine.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.model.Value;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes effects as records, one record after another. */
+public final class RecordWriter {
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private final CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    private IdentityHashMap<Value, Integer> values = new IdentityHashMap<>();
+    private long lastStep;
+    private boolean empty = true;
+
+    public boolean isEmpty() {
+        return empty;
+    }
+
+    /** The length of the record so far, to within a few kilobytes. */
+    public int size() {
+        return bytes.size();
+    }
+
+    public void write(Effect effect) {
+        try {
+            if (empty) {
+                numbers(Format.VERSION);
+                empty = false;
+            }
+            encode(effect);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the record, and begins the next. */
+    public ByteString finish() {
+        try {
+            out.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ByteString record = UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
+        bytes.reset();
+        if (!values.isEmpty()) {
+            values = new IdentityHashMap<>(values.size());
+        }
+        lastStep = 0;
+        empty = true;
+        return record;
+    }
+
+    private void encode(Effect effect) throws IOException {
+        switch (effect) {
+            case Effect.Use use -> {
+                numbers(Format.USE);
+                use(use);
+            }
+            case Effect.Select select -> numbers(Format.SELECT, select.deployment());
+            case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
+            case Effect.Append append -> {
+                numbers(Format.APPEND, append.end());
+                value(append.value());
+            }
+            case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
+            case Effect.Prepare prepare -> prepare(prepare);
+            case Effect.Resolve resolve -> {
+                round(Format.RESOLVE, resolve.round());
+                numbers(resolve.prefix());
+            }
+            case Effect.Commit commit -> {
+                round(Format.COMMIT, commit.round());
+                numbers(commit.prefix(), commit.routes().size());
+                for (List<Integer> route : commit.routes()) {
+                    route(route);
+                }
+            }
+            case Effect.Settle settle -> round(Format.SETTLE, settle.round());
+            case Effect.Mark mark -> round(Format.MARK, mark.round());
+            case Effect.AddClient add -> {
+                numbers(Format.ADD_CLIENT, add.end(), add.lane());
+                out.writeStringNoTag(add.name());
+                numbers(add.done());
+            }
+            case Effect.ForgetClient forget -> numbers(Format.FORGET_CLIENT, forget.end(), forget.lane());
+            case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());
+            case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());
+            case Effect.Install install -> {
+                numbers(Format.INSTALL);
+                out.writeBytesNoTag(install.json());
+            }
+            case Effect.Enter enter -> {
+                numbers(Format.ENTER);
+                out.writeStringNoTag(enter.stage().name());
+            }
+            case Effect.Remove _ -> numbers(Format.REMOVE);
+            case Effect.Orphan orphan -> {
+                numbers(Format.ORPHAN);
+                out.writeStringNoTag(orphan.kind().name());
+                out.writeStringNoTag(orphan.name());
+                numbers(orphan.items());
+                out.writeBytesNoTag(orphan.state());
+            }
+        }
+    }
+
+    private void prepare(Effect.Prepare prepare) throws IOException {
+        round(Format.PREPARE, prepare.round());
+        route(prepare.route());
+        numbers(prepare.holds().size());
+        for (Effect.Held held : prepare.holds()) {
+            numbers(held.step(), held.index(), held.reason() ? 1 : 0);
+            use(held.use());
+        }
+    }
+
+    private void use(Effect.Use use) throws IOException {
+        String refusal = use.refusal();
+        int fields = (use.step() == lastStep ? 0 : Format.OTHER_STEP)
+                | (use.fingerprint() == 0 ? 0 : Format.FINGERPRINT)
+                | (refusal == null ? 0 : Format.REFUSAL);
+        numbers(use.end(), use.lane(), fields);
+        if (use.step() != lastStep) {
+            numbers(use.step() - lastStep);
+            lastStep = use.step();
+        }
+        if (use.fingerprint() != 0) {
+            out.writeFixed64NoTag(use.fingerprint());
+        }
+        if (refusal != null) {
+            out.writeStringNoTag(refusal);
+        }
+        value(use.value());
+    }
+
+    private void value(@Nullable Value value) throws IOException {
+        if (value == null) {
+            numbers(Format.NO_VALUE);
+            return;
+        }
+        Integer earlier = values.putIfAbsent(value, values.size());
+        if (earlier != null) {
+            numbers(Format.FIRST_EARLIER_VALUE + (long) earlier);
+        } else {
+            numbers(value.opaque() ? Format.NEW_OPAQUE : Format.NEW_JSON);
+            out.writeBytesNoTag(value.bytes());
+        }
+    }
+
+    private void round(int tag, RoundId round) throws IOException {
+        numbers(tag, round.region(), round.shard(), round.term(), round.number());
+    }
+
+    private void route(List<Integer> route) throws IOException {
+        numbers(route.size());
+        for (int shard : route) {
+            numbers(shard);
+        }
+    }
+
+    private void numbers(long... numbers) throws IOException {
+        for (long number : numbers) {
+            out.writeSInt64NoTag(number);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidelock.engine.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/** A window of a numbered sequence, which grows at its end and shrinks at both. It may have gaps. */
+public final class Ring<T> {
+    private static final int SMALLEST = 4;
+    private static final int WORTH_SHRINKING = 8192;
+
+    private @Nullable Object[] slots = new Object[SMALLEST];
+    private long start;
+    private long end;
+
+    public Ring(long start) {
+        this.start = start;
+        this.end = start;
+    }
+
+    public long start() {
+        return start;
+    }
+
+    public long end() {
+        return end;
+    }
+
+    public int size() {
+        return (int) (end - start);
+    }
+
+    /** Null in a gap and outside the window. */
+    @SuppressWarnings("unchecked")
+    public @Nullable T get(long index) {
+        return index < start || index >= end ? null : (T) slots[slot(index)];
+    }
+
+    /** An element that must be there. */
+    public T at(long index) {
+        return requireNonNull(get(index));
+    }
+
+    public void add(T element) {
+        set(end, element);
+    }
+
+    public void set(long index, @Nullable T element) {
+        checkArgument(index >= start, "index %s is before %s", index, start);
+        if (index - start >= slots.length) {
+            grow(Math.toIntExact(index - start));
+        }
+        slots[slot(index)] = element;
+        end = Math.max(end, index + 1);
+    }
+
+    public void dropBefore(long index) {
+        for (long stop = Math.min(index, end); start < stop; start++) {
+            slots[slot(start)] = null;
+        }
+        start = Math.max(start, index);
+        end = Math.max(end, start);
+        if (start == end && slots.length > WORTH_SHRINKING) {
+            slots = new Object[SMALLEST];
+        }
+    }
+
+    public void dropFrom(long index) {
+        while (end > Math.max(index, start)) {
+            slots[slot(--end)] = null;
+        }
+    }
+
+    /** Empties the window and moves it, backwards if need be. */
+    public void restart(long index) {
+        dropBefore(end);
+        start = index;
+        end = index;
+    }
+
+    private int slot(long index) {
+        return (int) index & (slots.length - 1);
+    }
+
+    private void grow(int offset) {
+        @Nullable Object[] grown = new Object[Integer.highestOneBit(offset) << 1];
+        for (long index = start; index < end; index++) {
+            grown[(int) index & (grown.length - 1)] = slots[slot(index)];
+        }
+        slots = grown;
+    }
+}

@@ -1,0 +1,9 @@
+package dev.tidelock.engine.store;
+
+/** Where a part is in its life. Stored by name. */
+public enum Stage {
+    RUNNING,
+    FROZEN,
+    /** Frozen for good, and only its ports have anything to export. */
+    DISCARDED
+}
