@@ -12,5 +12,14 @@
       <groupId>dev.tidelock</groupId>
       <artifactId>tidelock-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.cel</groupId>
+      <artifactId>cel</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-treo</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

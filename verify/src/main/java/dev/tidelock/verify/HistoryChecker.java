@@ -9,6 +9,7 @@ import java.util.Map;
  * Checks complete records of what clients sent and got against the promises. Add every call, in any order and with all
  * times on one clock, then {@link #check}. Not thread-safe.
  */
+@SuppressWarnings("DoNotCallSuggester")
 public final class HistoryChecker {
     /** Starts a check of connectors that were newly deployed, under these names, when the history began. */
     public HistoryChecker(Map<String, Connector> connectors) {}

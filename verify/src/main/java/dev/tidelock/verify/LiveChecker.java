@@ -1,9 +1,21 @@
 package dev.tidelock.verify;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
+import dev.tidelock.verify.meaning.Wiring;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Checks one deployed connector while it is under load, from its clients' own records and in bounded memory.
@@ -21,6 +33,9 @@ public final class LiveChecker {
 
     /** Writers' numbers are below this. */
     public static final int WRITER_LIMIT = 1 << 20;
+
+    private static final int SAMPLE_KEPT = 4096;
+    private static final int SAMPLE_SENT = 512;
 
     /** A client that puts. */
     public interface Writer {
@@ -59,12 +74,38 @@ public final class LiveChecker {
         void repeated(long seq, long id, Outcome outcome, long step);
     }
 
+    private final String name;
+    private final Wiring wiring;
+    private final Routes routes;
+    /** Sums say little of items that may be dropped, so such a connector's digest has a larger sample of them. */
+    private final boolean lossy;
+
+    private final ClientTally.Shared shared;
+    private final Queue<WriterTally> writers = new ConcurrentLinkedQueue<>();
+    private final Queue<ReaderTally> readers = new ConcurrentLinkedQueue<>();
+    private final Queue<Digest> merged = new ConcurrentLinkedQueue<>();
+
     /** Starts a check of {@code connector}, which findings call {@code name}. */
-    public LiveChecker(String name, Connector connector) {}
+    public LiveChecker(String name, Connector connector) {
+        this.name = name;
+        wiring = new Wiring(connector);
+        routes = new Routes(wiring);
+        lossy = wiring.has(primitive -> primitive instanceof Primitive.Lossy);
+        shared = share(name, SAMPLE_KEPT);
+    }
+
+    private static ClientTally.Shared share(String name, int sampleSize) {
+        return new ClientTally.Shared(
+                name,
+                new Sampler(Sampler.Sighting::step, sampleSize),
+                new Sampler(Sampler.Sighting::id, sampleSize),
+                new Report(),
+                new AtomicLong(ClientTally.Shared.UNSET));
+    }
 
     /** A key for an opaque step id. */
     public static long stepKey(CharSequence step) {
-        throw new UnsupportedOperationException();
+        return Values.hash(step);
     }
 
     /**
@@ -74,22 +115,62 @@ public final class LiveChecker {
      * @param number below {@link #WRITER_LIMIT}, and unique among the run's writers in all processes
      */
     public Writer writer(String port, String client, int number) {
-        throw new UnsupportedOperationException();
+        checkArgument(number >= 0 && number < WRITER_LIMIT, "a writer's number must be below %s", WRITER_LIMIT);
+        int index = port(port, true);
+        WriterTally writer = new WriterTally(
+                shared, index, port, client, number, fields -> routes.kind(wiring.portNode(index), fields));
+        writers.add(writer);
+        return writer;
     }
 
     /** Adds a client of a take port. */
     public Reader reader(String port, String client) {
-        throw new UnsupportedOperationException();
+        if (port.equals(Connector.DEAD_LETTER) && wiring.port(port) == Wiring.NONE) {
+            // The structure says nothing of dead letters, so this tally is never read.
+            return new ReaderTally(share(name, 0), Wiring.NONE, port, client);
+        }
+        ReaderTally reader = new ReaderTally(shared, port(port, false), port, client);
+        readers.add(reader);
+        return reader;
+    }
+
+    private int port(String port, boolean put) {
+        int index = wiring.port(port);
+        checkArgument(
+                index != Wiring.NONE && wiring.isPut(index) == put,
+                "%s has no %s port %s",
+                name,
+                put ? "put" : "take",
+                port);
+        return index;
     }
 
     /** All that this checker knows, in some tens of kilobytes. Call it after draining. */
     public byte[] digest() {
-        throw new UnsupportedOperationException();
+        return new Digest.Envelope(Digest.Envelope.VERSION, name, digests(SAMPLE_SENT)).encode();
+    }
+
+    private List<Digest> digests(int sampleSize) {
+        List<Digest> digests = new ArrayList<>(merged);
+        digests.addFirst(new Digest(
+                writers.stream().map(WriterTally::digest).toList(),
+                readers.stream().map(ReaderTally::digest).toList(),
+                shared.bySteps().sample(sampleSize),
+                shared.byItems().sample(lossy ? SAMPLE_KEPT : sampleSize / 2),
+                shared.report().findings().violations()));
+        return digests;
     }
 
     /** Adds the {@link #digest} that another process made of the same connector in the same run. */
     public void merge(byte[] digest) {
-        throw new UnsupportedOperationException();
+        Digest.Envelope envelope = Digest.Envelope.decode(digest);
+        checkArgument(
+                envelope.version() == Digest.Envelope.VERSION,
+                "the digest has version %s, not %s",
+                envelope.version(),
+                Digest.Envelope.VERSION);
+        checkArgument(envelope.connector().equals(name), "the digest is of %s, not %s", envelope.connector(), name);
+        merged.addAll(envelope.digests());
     }
 
     /** Judges this connector alone; see {@link #finish(Collection, boolean)}. */
@@ -104,6 +185,19 @@ public final class LiveChecker {
      *     be in a buffer is not called lost
      */
     public static Findings finish(Collection<LiveChecker> checkers, boolean drained) {
-        throw new UnsupportedOperationException();
+        Report report = new Report();
+        List<Books> all = new ArrayList<>();
+        for (LiveChecker checker : checkers) {
+            Books books =
+                    new Books(checker.name, checker.wiring, checker.routes, checker.digests(SAMPLE_KEPT), drained);
+            books.digests.forEach(digest -> digest.found().forEach(report::add));
+            Map<Long, BitSet> settled = new HashMap<>();
+            books.sources.forEach((stream, source) -> settled.put(stream, SourceAudit.run(books, source, report)));
+            PortAudit.run(books, report);
+            SampleAudit.checkItems(books, settled, report);
+            all.add(books);
+        }
+        SampleAudit.checkSteps(all, report);
+        return report.findings();
     }
 }

@@ -1,0 +1,169 @@
+package dev.tidelock.verify.meaning;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.primitives.UnsignedLong;
+import com.google.protobuf.ByteString;
+import dev.cel.bundle.Cel;
+import dev.cel.bundle.CelFactory;
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.CelException;
+import dev.cel.common.CelOptions;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.navigation.CelNavigableExpr;
+import dev.cel.common.types.SimpleType;
+import dev.cel.common.values.CelByteString;
+import dev.cel.common.values.NullValue;
+import dev.cel.extensions.CelExtensions;
+import dev.cel.parser.CelStandardMacro;
+import dev.cel.runtime.CelEvaluationException;
+import dev.cel.runtime.CelRuntime;
+import dev.tidelock.model.Json;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** A CEL expression over items. The checkers evaluate these themselves, so that they do not trust the servers' code. */
+public final class Expression {
+    private static final List<String> ITEM = List.of("value");
+    private static final CelOptions OPTIONS = CelOptions.current()
+            .enableHeterogeneousNumericComparisons(true)
+            .comprehensionMaxIterations(1_000_000)
+            .build();
+    private static final Cel CEL = CelFactory.standardCelBuilder()
+            .setOptions(OPTIONS)
+            .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
+            .addCompilerLibraries(CelExtensions.strings(), CelExtensions.math(), CelExtensions.bindings())
+            .addRuntimeLibraries(CelExtensions.strings(), CelExtensions.math())
+            .build();
+    private static final LoadingCache<Source, Expression> COMPILED =
+            CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(Expression::new));
+
+    private record Source(String text, List<String> variables) {}
+
+    private final List<String> variables;
+    private final CelAbstractSyntaxTree tree;
+    private final CelRuntime.Program program;
+
+    private Expression(Source source) {
+        variables = source.variables();
+        var builder = CEL.toCompilerBuilder();
+        variables.forEach(variable -> builder.addVar(variable, SimpleType.DYN));
+        try {
+            tree = builder.build().compile(source.text()).getAst();
+            program = CEL.createProgram(tree);
+        } catch (CelException e) {
+            throw new IllegalArgumentException("cannot compile " + source.text() + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** The expression of a filter or transformer. */
+    public static Expression overItem(String text) {
+        return over(text, ITEM);
+    }
+
+    public static Expression over(String text, List<String> variables) {
+        return COMPILED.getUnchecked(new Source(text, variables));
+    }
+
+    /** The fields on which the result depends, unless the expression uses an item in other ways than to pick one. */
+    public Optional<Set<String>> fields() {
+        Set<String> fields = new TreeSet<>();
+        for (CelNavigableExpr node :
+                CelNavigableAst.fromAst(tree).getRoot().allNodes().toList()) {
+            if (node.getKind() == CelExpr.ExprKind.Kind.IDENT
+                    && variables.contains(node.expr().ident().name())) {
+                var parent = node.parent().filter(above -> above.getKind() == CelExpr.ExprKind.Kind.SELECT);
+                if (parent.isEmpty()) {
+                    return Optional.empty();
+                }
+                fields.add(parent.get().expr().select().field());
+            }
+        }
+        return Optional.of(fields);
+    }
+
+    /** A filter's verdict. */
+    public boolean holds(Value item) throws ExpressionFailure {
+        if (run(List.of(item)) instanceof Boolean verdict) {
+            return verdict;
+        }
+        throw new ExpressionFailure("the result is not true or false");
+    }
+
+    public Value apply(List<Value> arguments) throws ExpressionFailure {
+        Object result = run(arguments);
+        if (result instanceof CelByteString bytes) {
+            return new Value(ByteString.copyFrom(bytes.toByteArray()), true);
+        }
+        return new Value(Json.write(toJson(result)), false);
+    }
+
+    private Object run(List<Value> arguments) throws ExpressionFailure {
+        Map<String, Object> bound = new HashMap<>();
+        for (int index = 0; index < arguments.size(); index++) {
+            Value argument = arguments.get(index);
+            bound.put(
+                    variables.get(index),
+                    argument.opaque()
+                            ? CelByteString.of(argument.bytes().toByteArray())
+                            : toCel(Values.tree(argument)));
+        }
+        try {
+            return program.eval(bound);
+        } catch (CelEvaluationException e) {
+            throw new ExpressionFailure(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Object toCel(JsonNode node) {
+        return switch (node.getNodeType()) {
+            case OBJECT -> {
+                Map<String, Object> fields = new LinkedHashMap<>();
+                node.properties().forEach(field -> fields.put(field.getKey(), toCel(field.getValue())));
+                yield fields;
+            }
+            case ARRAY -> node.valueStream().map(Expression::toCel).toList();
+            case NUMBER ->
+                node.isIntegralNumber() && node.canConvertToLong()
+                        ? (Object) node.longValue()
+                        : (Object) node.doubleValue();
+            case BOOLEAN -> node.booleanValue();
+            case STRING -> node.textValue();
+            default -> NullValue.NULL_VALUE;
+        };
+    }
+
+    private static Object toJson(Object result) throws ExpressionFailure {
+        return switch (result) {
+            case Boolean _, Long _, String _ -> result;
+            case Double number when Double.isFinite(number) -> number;
+            case UnsignedLong number -> number.bigIntegerValue();
+            case NullValue _, com.google.protobuf.NullValue _ -> Json.MAPPER.nullNode();
+            case List<?> elements -> {
+                List<Object> list = new ArrayList<>();
+                for (Object element : elements) {
+                    list.add(toJson(element));
+                }
+                yield list;
+            }
+            case Map<?, ?> fields -> {
+                Map<String, Object> object = new LinkedHashMap<>();
+                for (Map.Entry<?, ?> field : fields.entrySet()) {
+                    object.put(field.getKey().toString(), toJson(field.getValue()));
+                }
+                yield object;
+            }
+            default -> throw new ExpressionFailure("the result has no JSON form: " + result);
+        };
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tidelock.verify.meaning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ExpressionTest {
+    @Test
+    void numbersCompareAcrossTypes() throws ExpressionFailure {
+        assertThat(Expression.overItem("value > 2").holds(Value.json("2.5"))).isTrue();
+        assertThat(Expression.overItem("value == 2").holds(Value.json("2.0"))).isTrue();
+        assertThat(Values.same(Value.json("{\"a\":1, \"b\":[20]}"), Value.json("{\"b\":[2e1],\"a\":1.0}")))
+                .isTrue();
+        assertThat(Values.same(Value.json("{\"a\":1,\"b\":2}"), Value.json("{\"a\":2,\"b\":1}")))
+                .isFalse();
+        assertThat(Values.same(Value.json("1"), Value.json("\"1\""))).isFalse();
+    }
+
+    @Test
+    void everyJsonTypeSurvivesATransformer() throws ExpressionFailure {
+        Value item = Value.json("{\"a\":[1,2.5,null,true,\"x\"],\"b\":null}");
+        assertThat(Expression.overItem("value").apply(List.of(item))).isEqualTo(item);
+        assertThat(Expression.overItem("value == null").holds(Value.NULL)).isTrue();
+        assertThat(Expression.overItem("null").apply(List.of(item))).isEqualTo(Value.NULL);
+        assertThat(Expression.overItem("b'x'").apply(List.of(item)).opaque()).isTrue();
+    }
+
+    @Test
+    void missingFieldsAndWrongTypesFail() {
+        assertThatThrownBy(() -> Expression.overItem("value.a > 1").holds(Value.json("{}")))
+                .isInstanceOf(ExpressionFailure.class);
+        assertThatThrownBy(() -> Expression.overItem("value").holds(Value.json("1")))
+                .isInstanceOf(ExpressionFailure.class);
+    }
+
+    @Test
+    void knowsWhichFieldsMatter() {
+        assertThat(Expression.overItem("value.a.b > 1 && has(value.c)").fields())
+                .contains(Set.of("a", "c"));
+        assertThat(Expression.overItem("size(value) > 1").fields()).isEmpty();
+    }
+}
