@@ -16,5 +16,18 @@
       <groupId>dev.tidelock</groupId>
       <artifactId>tidelock-automaton</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-text</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-treo</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

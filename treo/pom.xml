@@ -7,10 +7,46 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidelock-treo</artifactId>
+  <properties>
+    <antlr.version>4.13.2</antlr.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tidelock</groupId>
       <artifactId>tidelock-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-automaton</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.antlr</groupId>
+      <artifactId>antlr4-runtime</artifactId>
+      <version>${antlr.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-text</artifactId>
+    </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.antlr</groupId>
+        <artifactId>antlr4-maven-plugin</artifactId>
+        <version>${antlr.version}</version>
+        <configuration>
+          <listener>false</listener>
+          <treatWarningsAsErrors>true</treatWarningsAsErrors>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>antlr4</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

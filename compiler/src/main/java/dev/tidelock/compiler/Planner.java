@@ -5,8 +5,10 @@ import dev.tidelock.model.PlacementRule;
 import java.util.List;
 
 /** Cuts a connector into regions and fragments and places them on shards. The same input gives the same plan. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Planner {
+    /** In an array of shard ids: not placed yet. */
+    static final int NOWHERE = -1;
+
     private Planner() {}
 
     /**
@@ -16,6 +18,13 @@ public final class Planner {
      */
     public static Plan plan(
             String name, long deployment, Connector connector, List<PlacementRule> rules, List<ShardSlot> slots) {
-        throw new UnsupportedOperationException("the planner is not written yet");
+        ConnectorCheck.validate(connector);
+        Shards shards = new Shards(slots);
+        Wiring wiring = new Wiring(connector);
+        int[] pins = Pins.of(connector, rules, shards);
+        Chains chains = new Chains(wiring, pins);
+        int[] nodeShards = new RegionCutter(wiring, pins, shards).nodeShards();
+        new RegionSpreader(wiring, chains, shards, nodeShards).placeTheRest();
+        return new Assembler(wiring, chains, shards, nodeShards).assemble(name, deployment);
     }
 }

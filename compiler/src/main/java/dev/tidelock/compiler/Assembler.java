@@ -1,0 +1,245 @@
+package dev.tidelock.compiler;
+
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Connector.Port;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Fragment.Atom;
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule.Assignment;
+import dev.tidelock.model.Term;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds the fragments, cuts and buffers of a connector whose nodes all have their shards. */
+final class Assembler {
+    private static final int DEAD_LETTER_CAPACITY = 65_536;
+    private static final int NONE = -1;
+
+    private final Wiring wiring;
+    private final Chains chains;
+    private final Shards shards;
+    private final int[] nodeShards;
+    private final int[] localNodes;
+    private final int[] wireCounts;
+    private final Map<AtomPlaces.Wire, Integer> farEnds = new HashMap<>();
+    private final SortedMap<Integer, SortedMap<Integer, Draft>> drafts = new TreeMap<>();
+    private final List<Buffer> buffers = new ArrayList<>();
+    private final Map<String, Integer> nameCounts = new HashMap<>();
+    private final Map<String, Integer> portShards = new LinkedHashMap<>();
+    private final BitSet regionsWithExpressions = new BitSet();
+    private final BitSet regionsWithStoredItems = new BitSet();
+
+    Assembler(Wiring wiring, Chains chains, Shards shards, int[] nodeShards) {
+        this.wiring = wiring;
+        this.chains = chains;
+        this.shards = shards;
+        this.nodeShards = nodeShards;
+        localNodes = new int[nodeShards.length];
+        Arrays.fill(localNodes, NONE);
+        wireCounts = new int[wiring.regionCount];
+    }
+
+    Plan assemble(String name, long deployment) {
+        wiring.connector.ports().forEach(this::addPort);
+        AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards, shards);
+        for (Channel channel : wiring.connector.channels()) {
+            if (!Wiring.isFifo(channel) && !chains.isInner(Wiring.ends(channel).getFirst())) {
+                addAtom(channel, atomPlaces.shardOf(channel));
+            }
+        }
+        chains.all().forEach(this::addBuffer);
+        List<Plan.Place> places = IntStream.range(0, nodeShards.length)
+                .mapToObj(node -> new Plan.Place(wiring.region(node), nodeShards[node]))
+                .toList();
+        Set<Plan.Place> fragments = new HashSet<>(places);
+        allDrafts().forEach(draft -> fragments.add(new Plan.Place(draft.region, draft.shard)));
+        if (!regionsWithExpressions.isEmpty()) {
+            addDeadLetters();
+        }
+        return new Plan(
+                parts(name, deployment),
+                Collections.unmodifiableMap(portShards),
+                wiring.regionCount,
+                fragments.size(),
+                places);
+    }
+
+    private void addPort(Port port) {
+        End.Kind kind = port.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE;
+        addEnd(kind, port.name(), port.node(), nodeShards[port.node()]);
+        portShards.put(port.name(), nodeShards[port.node()]);
+    }
+
+    private void addEnd(End.Kind kind, String name, int node, int shard) {
+        draft(wiring.region(node), shard).addEnd(kind, name, attach(node, shard, kind.source()));
+    }
+
+    private void addAtom(Channel channel, int shard) {
+        Draft draft = draft(wiring.region(channel), shard);
+        List<Integer> cells = new ArrayList<>();
+        if (channel.primitive() instanceof Primitive.Rules rules) {
+            String owner = firstName(channel.inputs()) + "->" + firstName(channel.outputs());
+            for (Primitive.Cell cell : rules.cells()) {
+                cells.add(draft.ends.size());
+                String name = unique(owner + ":$" + cell.name());
+                draft.ends.add(new End(End.Kind.CELL, name, End.NO_NODE, false, cell.initial()));
+                regionsWithStoredItems.set(draft.region);
+            }
+        }
+        if (hasExpression(channel.primitive())) {
+            regionsWithExpressions.set(draft.region);
+        }
+        draft.atoms.add(new Atom(
+                channel.primitive(),
+                channel.inputs().stream()
+                        .map(node -> attach(node, shard, false))
+                        .toList(),
+                channel.outputs().stream()
+                        .map(node -> attach(node, shard, true))
+                        .toList(),
+                List.copyOf(cells)));
+    }
+
+    private void addBuffer(Chains.Chain chain) {
+        int writerShard = nodeShards[chain.from()];
+        int readerShard = nodeShards[chain.to()];
+        if (!chains.maySplit(chain)) {
+            writerShard = wiring.needsReasons(chain.from()) ? writerShard : readerShard;
+            readerShard = writerShard;
+        }
+        String name = unique(wiring.name(chain.from()) + "->" + wiring.name(chain.to()));
+        buffers.add(new Buffer(name, chain.capacity(), chain.initial(), writerShard, readerShard));
+        addEnd(End.Kind.PUSH, name, chain.from(), writerShard);
+        addEnd(End.Kind.POP, name, chain.to(), readerShard);
+        regionsWithStoredItems.set(wiring.region(chain.to()));
+    }
+
+    /** Returns the node, in the fragment on {@code shard}, through which a writer or reader reaches {@code node}. */
+    private int attach(int node, int shard, boolean writes) {
+        int region = wiring.region(node);
+        Draft home = draft(region, nodeShards[node]);
+        if (localNodes[node] == NONE) {
+            localNodes[node] = home.addNode(wiring.name(node));
+        }
+        if (shard == home.shard) {
+            return localNodes[node];
+        }
+        return farEnds.computeIfAbsent(new AtomPlaces.Wire(node, shard, writes), _ -> {
+            Draft away = draft(region, shard);
+            int standIn = away.addNode(wiring.name(node));
+            int wire = wireCounts[region]++;
+            away.cuts.add(new Cut(wire, standIn, writes, home.shard));
+            home.cuts.add(new Cut(wire, localNodes[node], !writes, shard));
+            return standIn;
+        });
+    }
+
+    private void addDeadLetters() {
+        List<Draft> senders = allDrafts()
+                .filter(draft -> regionsWithExpressions.get(draft.region) && regionsWithStoredItems.get(draft.region))
+                .toList();
+        int shard = Stream.concat(senders.stream(), allDrafts())
+                .map(draft -> draft.shard)
+                .min(Comparator.comparing(shards::isSiteDurable))
+                .orElseThrow();
+        Draft office = draft(wiring.regionCount, shard);
+        int node = office.addNode(Connector.DEAD_LETTER);
+        office.addEnd(End.Kind.TAKE, Connector.DEAD_LETTER, node);
+        portShards.put(Connector.DEAD_LETTER, shard);
+        for (Draft sender : senders) {
+            String place = Collections.min(
+                    sender.nodes,
+                    Comparator.comparing((String each) -> !Wiring.isMain(each)).thenComparing(each -> each));
+            String name = unique(place + "->" + Connector.DEAD_LETTER);
+            buffers.add(new Buffer(name, DEAD_LETTER_CAPACITY, List.of(), sender.shard, shard));
+            sender.addEnd(End.Kind.PUSH, name, End.NO_NODE);
+            office.addEnd(End.Kind.POP, name, node);
+        }
+    }
+
+    private List<Part> parts(String name, long deployment) {
+        SortedMap<Integer, List<Fragment>> fragments = new TreeMap<>();
+        for (SortedMap<Integer, Draft> region : drafts.values()) {
+            int rank = 0;
+            for (Draft draft : Ranking.order(region)) {
+                fragments.computeIfAbsent(draft.shard, _ -> new ArrayList<>()).add(Simplifier.finish(draft, rank++));
+            }
+        }
+        Map<Integer, List<Buffer>> buffersByShard = new HashMap<>();
+        for (Buffer buffer : buffers) {
+            IntStream.of(buffer.writerShard(), buffer.readerShard())
+                    .distinct()
+                    .forEach(shard -> buffersByShard
+                            .computeIfAbsent(shard, _ -> new ArrayList<>())
+                            .add(buffer));
+        }
+        return fragments.entrySet().stream()
+                .map(shard -> new Part(
+                        name,
+                        deployment,
+                        shard.getKey(),
+                        List.copyOf(shard.getValue()),
+                        List.copyOf(buffersByShard.getOrDefault(shard.getKey(), List.of()))))
+                .toList();
+    }
+
+    private static boolean hasExpression(Primitive primitive) {
+        return switch (primitive) {
+            case Primitive.Filter _, Primitive.Transformer _ -> true;
+            case Primitive.Rules rules ->
+                rules.rules().stream()
+                        .flatMap(rule -> Stream.concat(
+                                rule.guards().stream().flatMap(Assembler::terms),
+                                Stream.concat(rule.outputs().stream(), rule.updates().stream())
+                                        .map(Assignment::term)))
+                        .anyMatch(Term.Cel.class::isInstance);
+            default -> false;
+        };
+    }
+
+    private static Stream<Term> terms(Guard guard) {
+        return switch (guard) {
+            case Guard.Equal equal -> Stream.of(equal.left(), equal.right());
+            case Guard.Not not -> not.guards().stream().flatMap(Assembler::terms);
+        };
+    }
+
+    private String firstName(List<Integer> nodes) {
+        return nodes.isEmpty() ? "" : wiring.name(nodes.getFirst());
+    }
+
+    // No node's name has a '~', so a numbered name never meets another.
+    private String unique(String name) {
+        int count = nameCounts.merge(name, 1, Integer::sum);
+        return count == 1 ? name : name + "~" + count;
+    }
+
+    private Draft draft(int region, int shard) {
+        return drafts.computeIfAbsent(region, _ -> new TreeMap<>())
+                .computeIfAbsent(shard, _ -> new Draft(region, shard));
+    }
+
+    private Stream<Draft> allDrafts() {
+        return drafts.values().stream().flatMap(region -> region.values().stream());
+    }
+}

@@ -1,0 +1,62 @@
+package dev.tidelock.compiler;
+
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+
+/** Orders the fragments of a region by how well each would do as the root, which decides the steps. */
+final class Ranking {
+    private Ranking() {}
+
+    /** The root first, then the others by their distance from it. The fragments are given by shard. */
+    static List<Draft> order(SortedMap<Integer, Draft> region) {
+        List<Draft> order = new ArrayList<>(List.of(root(region.values())));
+        Set<Integer> ranked = new HashSet<>(Set.of(order.getFirst().shard));
+        for (int index = 0; index < order.size(); index++) {
+            for (Cut cut : order.get(index).cuts) {
+                if (ranked.add(cut.neighbour())) {
+                    order.add(Objects.requireNonNull(region.get(cut.neighbour())));
+                }
+            }
+        }
+        return order;
+    }
+
+    /** With the writers if they are all in one fragment, and otherwise where most of them meet. */
+    private static Draft root(Collection<Draft> region) {
+        List<Draft> writers = having(End.Kind.PUT, region);
+        if (writers.isEmpty()) {
+            writers = having(End.Kind.POP, region);
+        }
+        if (writers.size() == 1) {
+            return writers.getFirst();
+        }
+        Map<Draft, Long> feeders = region.stream().collect(Collectors.toMap(draft -> draft, Ranking::feeders));
+        return Collections.max(
+                region,
+                Comparator.<Draft>comparingLong(draft -> feeders.getOrDefault(draft, 0L))
+                        .thenComparing(draft -> draft.count(End.Kind.TAKE) > 0));
+    }
+
+    private static List<Draft> having(End.Kind kind, Collection<Draft> region) {
+        return region.stream().filter(draft -> draft.count(kind) > 0).toList();
+    }
+
+    private static long feeders(Draft draft) {
+        return draft.cuts.stream()
+                .filter(cut -> !cut.outgoing())
+                .map(Cut::neighbour)
+                .distinct()
+                .count();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidelock.compiler;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Primitive;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** What follows from a connector alone: its synchronous regions, and who reads and writes each node. */
+final class Wiring {
+    final Connector connector;
+    final int regionCount;
+
+    private final int[] regions;
+    private final int[] writerCounts;
+    private final int[] readerCounts;
+    private final int[] lastReaders;
+    private final BitSet nodesWithPorts = new BitSet();
+    private final BitSet regionsWithReasons = new BitSet();
+
+    Wiring(Connector connector) {
+        this.connector = connector;
+        int nodes = connector.nodes().size();
+        writerCounts = new int[nodes];
+        readerCounts = new int[nodes];
+        lastReaders = new int[nodes];
+        DisjointSets joined = new DisjointSets(nodes);
+        for (int index = 0; index < connector.channels().size(); index++) {
+            Channel channel = channel(index);
+            for (int node : channel.inputs()) {
+                readerCounts[node]++;
+                lastReaders[node] = index;
+            }
+            channel.outputs().forEach(node -> writerCounts[node]++);
+            if (!isFifo(channel)) {
+                ends(channel).forEach(node -> joined.join(firstNode(channel), node));
+            }
+        }
+        regions = new int[nodes];
+        int count = 0;
+        for (int node = 0; node < nodes; node++) {
+            regions[node] = joined.find(node) == node ? count++ : regions[joined.find(node)];
+        }
+        regionCount = count;
+        connector.ports().forEach(port -> nodesWithPorts.set(port.node()));
+        for (Channel channel : connector.channels()) {
+            if (channel.primitive() instanceof Primitive.Lossy
+                    || channel.primitive() instanceof Primitive.PriorityMerger) {
+                regionsWithReasons.set(region(channel));
+            }
+        }
+    }
+
+    static boolean isFifo(Channel channel) {
+        return channel.primitive() instanceof Primitive.Fifo;
+    }
+
+    static List<Integer> ends(Channel channel) {
+        List<Integer> nodes = new ArrayList<>(channel.inputs());
+        nodes.addAll(channel.outputs());
+        return nodes;
+    }
+
+    /** Whether the name is of a node of the main component, and not of one hidden in an instance. */
+    static boolean isMain(String node) {
+        return node.indexOf('/') < 0;
+    }
+
+    int nodeCount() {
+        return regions.length;
+    }
+
+    String name(int node) {
+        return connector.nodes().get(node);
+    }
+
+    Channel channel(int index) {
+        return connector.channels().get(index);
+    }
+
+    int region(int node) {
+        return regions[node];
+    }
+
+    /** For a fifo, the region that writes to it. */
+    int region(Channel channel) {
+        return regions[firstNode(channel)];
+    }
+
+    /** Whether the node's region may lose an item or pass over a priority, for which it needs exact reasons. */
+    boolean needsReasons(int node) {
+        return regionsWithReasons.get(regions[node]);
+    }
+
+    /** Whether the node has no port and only hands items from one channel to one other. */
+    boolean isPlain(int node) {
+        return writerCounts[node] == 1 && readerCounts[node] == 1 && !nodesWithPorts.get(node);
+    }
+
+    /** The channel that reads a plain node. */
+    int soleReader(int node) {
+        return lastReaders[node];
+    }
+
+    private static int firstNode(Channel channel) {
+        return (channel.inputs().isEmpty() ? channel.outputs() : channel.inputs()).getFirst();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidelock.treo;
+
+import dev.tidelock.treo.syntax.TreoParser.AtomContext;
+import dev.tidelock.treo.syntax.TreoParser.AutomatonContext;
+import dev.tidelock.treo.syntax.TreoParser.PartContext;
+import dev.tidelock.treo.syntax.TreoParser.ServiceContext;
+import java.util.List;
+
+/** Gives meaning to an atomic body: a service, a rule-based automaton, or a primitive of the library. */
+final class Atoms {
+    private final Net net;
+    private final Budget budget;
+    private final Terms terms;
+    private final CelSource cel = new CelSource();
+
+    Atoms(Net net, Budget budget, Terms terms) {
+        this.net = net;
+        this.budget = budget;
+        this.terms = terms;
+    }
+
+    void add(AtomContext atom, Instance instance) {
+        for (Instance.Boundary end : instance.boundary) {
+            if (!end.mark().equals("?") && !end.mark().equals("!")) {
+                throw new Fault(end.syntax(), "a port of an atomic component needs ? (it reads) or ! (it writes)");
+            }
+        }
+        List<AutomatonContext> automata = atom.getRuleContexts(AutomatonContext.class);
+        if (atom.part().stream().anyMatch(Atoms::isService)) {
+            net.addService(instance);
+        } else if (automata.size() > 1) {
+            throw new Fault(automata.get(1).getStart(), "a component has at most one #RBA part");
+        } else if (automata.size() == 1) {
+            net.addChannel(new RuleAutomaton(instance, budget, cel).read(automata.getFirst(), terms), instance);
+        } else if (Loader.inLibrary(atom.getStart())) {
+            net.addChannel(Builtins.make(instance, cel), instance);
+        } else {
+            String tag = atom.part(0).getStart().getText();
+            String near = NearNames.suggest(tag, List.of("#RBA", "#JAVA"));
+            throw new Fault(
+                    atom.part(0).getStart(),
+                    "a " + tag + " body cannot be run; write its behaviour as #RBA rules or with the library's"
+                            + " channels, or write #JAVA \"name\" for an outside service" + near);
+        }
+    }
+
+    private static boolean isService(PartContext part) {
+        return part instanceof ServiceContext
+                || (part instanceof AutomatonContext automaton
+                        && automaton.language != null
+                        && automaton.language.getText().equals("Java"));
+    }
+}
