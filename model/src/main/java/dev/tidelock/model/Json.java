@@ -9,6 +9,13 @@ import java.io.UncheckedIOException;
 public final class Json {
     public static final ObjectMapper MAPPER = new ObjectMapper();
 
+    static {
+        // Jackson does not look for the subtypes of a sealed interface by itself.
+        for (Class<?> sealed : new Class<?>[] {Primitive.class, Term.class, Guard.class}) {
+            MAPPER.registerSubtypes(sealed.getPermittedSubclasses());
+        }
+    }
+
     private Json() {}
 
     public static ByteString write(Object value) {
