@@ -11,9 +11,8 @@ import java.util.List;
  * no flow and gives no reason. It is deterministic, and used by one thread.
  */
 public interface Automaton {
-    @SuppressWarnings("DoNotCallSuggester")
     static Automaton of(List<Fragment> fragments, Ends ends) {
-        throw new UnsupportedOperationException("the search is not written yet");
+        return new SearchAutomaton(fragments, ends);
     }
 
     /**

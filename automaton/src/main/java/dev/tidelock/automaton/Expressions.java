@@ -1,30 +1,33 @@
 package dev.tidelock.automaton;
 
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
-import dev.cel.common.CelIssue;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
 import dev.cel.common.types.SimpleType;
 import dev.cel.compiler.CelCompilerBuilder;
 import dev.cel.parser.CelStandardMacro;
+import dev.cel.runtime.CelEvaluationException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.concurrent.ExecutionException;
 
 /** The one CEL environment: standard functions and macros over JSON values, with a bounded cost. */
 public final class Expressions {
+    /** The name by which a filter or transformer knows its item. */
+    static final String ITEM = "value";
+
     private static final int MAX_CHARACTERS = 4096;
     private static final int MAX_NESTING = 64;
     private static final int MAX_ITERATIONS = 10_000;
     private static final int MAX_REGEX_INSTRUCTIONS = 500;
     private static final int MAX_CACHED = 10_000;
 
-    static final Cel CEL = CelFactory.plannerCelBuilder()
+    private static final Cel CEL = CelFactory.plannerCelBuilder()
             .setOptions(CelOptions.current()
                     .enableHeterogeneousNumericComparisons(true)
                     .maxExpressionCodePointSize(MAX_CHARACTERS)
@@ -35,8 +38,8 @@ public final class Expressions {
             .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
             .build();
 
-    private static final LoadingCache<Source, Optional<String>> PROBLEMS =
-            CacheBuilder.newBuilder().maximumSize(MAX_CACHED).build(CacheLoader.from(Expressions::check));
+    private static final Cache<Source, Expression> COMPILED =
+            CacheBuilder.newBuilder().maximumSize(MAX_CACHED).build();
 
     private record Source(String expression, List<String> variables) {}
 
@@ -44,22 +47,33 @@ public final class Expressions {
 
     /** What is wrong with an expression over these variables, in one line. Empty if it compiles. */
     public static Optional<String> problem(String expression, List<String> variables) {
-        return PROBLEMS.getUnchecked(new Source(expression, List.copyOf(variables)));
-    }
-
-    private static Optional<String> check(Source source) {
         try {
-            parse(source);
+            compile(expression, variables);
             return Optional.empty();
-        } catch (CelValidationException e) {
-            return Optional.of(
-                    e.getErrors().stream().limit(1).map(CelIssue::getMessage).collect(Collectors.joining()));
+        } catch (IllegalArgumentException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
-    private static CelAbstractSyntaxTree parse(Source source) throws CelValidationException {
+    /** Throws IllegalArgumentException if the expression has a {@link #problem}. */
+    static Expression compile(String expression, List<String> variables) {
+        Source source = new Source(expression, List.copyOf(variables));
+        try {
+            return COMPILED.get(source, () -> plan(source));
+        } catch (ExecutionException e) {
+            throw new IllegalArgumentException(
+                    e.getCause() instanceof CelValidationException invalid
+                            ? invalid.getErrors().getFirst().getMessage()
+                            : Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+    }
+
+    private static Expression plan(Source source) throws CelValidationException, CelEvaluationException {
         CelCompilerBuilder compiler = CEL.toCompilerBuilder();
         source.variables().forEach(variable -> compiler.addVar(variable, SimpleType.DYN));
-        return compiler.build().compile(source.expression()).getAst();
+        CelAbstractSyntaxTree tree =
+                compiler.build().compile(source.expression()).getAst();
+        return new Expression(source.expression(), source.variables(), tree, CEL.createProgram(tree));
     }
 }

@@ -1,0 +1,144 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some fragments of a region as one immutable graph. A wire joins a port of an atom to a node. The first atoms are the
+ * terminals: the ends under their own numbers, then the unmatched cut wires. An atom's wires are numbered in a row,
+ * inputs first.
+ */
+final class Circuit {
+    static final int NONE = -1;
+
+    final int ends;
+    final int terminals;
+    final int atoms;
+    final int nodes;
+    final int wires;
+    final Kind[] kind;
+    final int[] firstWire;
+    final int[] firstOutput;
+    final int[] atomOf;
+    final int[] nodeOf;
+    /** Each node's reading wires. Those of sinks come first, so that a step which lacks one fails early. */
+    final int[][] readers;
+
+    final int[][] writers;
+
+    private final List<End> endList;
+    private final List<Cut> openCuts;
+    private final List<String> nodeNames;
+    private final @Nullable Object[] behaviour;
+
+    Circuit(List<Fragment> fragments) {
+        Wiring wiring = new Wiring(fragments);
+        endList = wiring.ends;
+        openCuts = wiring.openCuts;
+        nodeNames = new ArrayList<>();
+        ends = endList.size();
+        terminals = ends + openCuts.size();
+        atoms = wiring.atoms.size();
+        wires = wiring.atoms.stream()
+                .mapToInt(atom -> atom.inputs().length + atom.outputs().length)
+                .sum();
+        kind = new Kind[atoms];
+        behaviour = new Object[atoms];
+        firstWire = new int[atoms + 1];
+        firstOutput = new int[atoms];
+        atomOf = new int[wires];
+        nodeOf = new int[wires];
+        int[] numbers = new int[wiring.nodeNames.size()];
+        Arrays.fill(numbers, NONE);
+        for (int atom = 0; atom < atoms; atom++) {
+            Wiring.Atom source = wiring.atoms.get(atom);
+            kind[atom] = source.kind();
+            behaviour[atom] = source.behaviour();
+            firstOutput[atom] = firstWire[atom] + source.inputs().length;
+            firstWire[atom + 1] = firstOutput[atom] + source.outputs().length;
+            for (int wire = firstWire[atom]; wire < firstWire[atom + 1]; wire++) {
+                int node = wiring.merged(
+                        wire < firstOutput[atom]
+                                ? source.inputs()[wire - firstWire[atom]]
+                                : source.outputs()[wire - firstOutput[atom]]);
+                if (numbers[node] == NONE) {
+                    numbers[node] = nodeNames.size();
+                    nodeNames.add(wiring.nodeNames.get(node));
+                }
+                atomOf[wire] = atom;
+                nodeOf[wire] = numbers[node];
+            }
+        }
+        nodes = nodeNames.size();
+        readers = wiresByNode(true);
+        writers = wiresByNode(false);
+    }
+
+    private int[][] wiresByNode(boolean inputs) {
+        int[] counts = new int[nodes];
+        for (int wire = 0; wire < wires; wire++) {
+            counts[nodeOf[wire]] += isInput(wire) == inputs ? 1 : 0;
+        }
+        int[][] byNode = new int[nodes][];
+        Arrays.setAll(byNode, node -> counts[node] == 0 ? IntList.NONE : new int[counts[node]]);
+        for (int wire = wires - 1; wire >= 0; wire--) {
+            if (isInput(wire) == inputs) {
+                byNode[nodeOf[wire]][--counts[nodeOf[wire]]] = wire;
+            }
+        }
+        return byNode;
+    }
+
+    boolean isInput(int wire) {
+        return wire < firstOutput[atomOf[wire]];
+    }
+
+    /** The node at the atom's first wire: its first input, or a source's output. */
+    int firstNode(int atom) {
+        return nodeOf[firstWire[atom]];
+    }
+
+    /** The other wire of an atom that has two. */
+    int otherWire(int wire) {
+        return wire == firstWire[atomOf[wire]] ? wire + 1 : wire - 1;
+    }
+
+    boolean has(Kind wanted) {
+        return Arrays.asList(kind).contains(wanted);
+    }
+
+    /** Whether a step can begin at the atom. */
+    boolean originates(int atom) {
+        return switch (kind[atom]) {
+            case SOURCE, SPOUT -> true;
+            case RULES -> rules(atom).originates;
+            default -> false;
+        };
+    }
+
+    End end(int end) {
+        return endList.get(end);
+    }
+
+    Cut openCut(int terminal) {
+        return openCuts.get(terminal - ends);
+    }
+
+    String nodeName(int node) {
+        return nodeNames.get(node);
+    }
+
+    Expression expression(int atom) {
+        return (Expression) Objects.requireNonNull(behaviour[atom]);
+    }
+
+    RuleTable rules(int atom) {
+        return (RuleTable) Objects.requireNonNull(behaviour[atom]);
+    }
+}

@@ -1,0 +1,231 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Value;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partial colouring with data: which wires flow, and with what. It only grows, and is cut back to a {@link Mark}.
+ * Whatever it does not mention has no flow.
+ */
+final class Colouring {
+    /** The mode of an atom that has no flow. */
+    static final int IDLE = -1;
+    /** The mode of an atom that an item has reached, and that has yet to choose what to do with it. */
+    static final int PENDING = -2;
+    /** Modes of a lossy, filter or transformer. A source's is its choice, a router's its wire, and so on. */
+    static final int PASS = 0;
+
+    static final int LOSE = 1;
+
+    private static final int CHANGE_STRIDE = 3;
+    private static final int NEED_STRIDE = 4;
+
+    /** How far a colouring had grown. */
+    static final class Mark {
+        private int nodes;
+        private int changes;
+        private int needs;
+        private int topNeed = Circuit.NONE;
+        private int choices;
+        private int firstChoice;
+        private int options;
+        private int firstOption;
+        private int unions;
+        private @Nullable Failure failure;
+    }
+
+    /** An expression failed on a value that came from the end {@code origin}. */
+    record Failure(int origin, String cause) {}
+
+    private static final Mark EMPTY = new Mark();
+
+    final Causes causes = new Causes();
+    /** The flowing nodes, in the order in which they got their values. */
+    final IntList nodes = new IntList();
+    /** The terminals and routers whose state has limited the search. Undoing does not forget them. */
+    final IntSet reads;
+
+    final int[] mode;
+    final int[] atomCause;
+    final int[] writer;
+    final int[] nodeCause;
+    /** The source or cell that a node's value came from, or none. */
+    final int[] origin;
+    /** Whether the item that a source gave has been looked at, so that another client's item might fare better. */
+    final boolean[] inspected;
+    /** The content after the step, for the cells of the rules that fire. */
+    final @Nullable Value[] nextCell;
+
+    @Nullable
+    Failure failure;
+
+    private final @Nullable Value[] value;
+    // For each change of a mode: the atom, and its mode and cause before.
+    private final IntList changes = new IntList();
+    // A stack that shares its tail with earlier marks: node, cause, the need below, and the level that serves it.
+    private final IntList needs = new IntList();
+    private int topNeed = Circuit.NONE;
+    private final IntList choices = new IntList();
+    private int firstChoice;
+    private final IntList options = new IntList();
+    private int firstOption;
+
+    Colouring(Circuit circuit) {
+        reads = new IntSet(circuit.atoms);
+        mode = new int[circuit.atoms];
+        atomCause = new int[circuit.atoms];
+        inspected = new boolean[circuit.terminals];
+        nextCell = new Value[circuit.ends];
+        writer = new int[circuit.nodes];
+        nodeCause = new int[circuit.nodes];
+        origin = new int[circuit.nodes];
+        value = new Value[circuit.nodes];
+        Arrays.fill(mode, IDLE);
+        Arrays.fill(writer, Circuit.NONE);
+    }
+
+    boolean flows(int node) {
+        return writer[node] != Circuit.NONE;
+    }
+
+    Value value(int node) {
+        return Objects.requireNonNull(value[node]);
+    }
+
+    void write(int node, int wire, Value item, int itemOrigin, int cause) {
+        writer[node] = wire;
+        value[node] = item;
+        origin[node] = itemOrigin;
+        nodeCause[node] = cause;
+        nodes.add(node);
+    }
+
+    void setMode(int atom, int newMode, int cause) {
+        changes.add(atom);
+        changes.add(mode[atom]);
+        changes.add(atomCause[atom]);
+        mode[atom] = newMode;
+        atomCause[atom] = cause;
+    }
+
+    int changes() {
+        return changes.size() / CHANGE_STRIDE;
+    }
+
+    /** The atom that a change drew into the colouring, or none if it was there already. */
+    int drawnIn(int change) {
+        return changes.get(change * CHANGE_STRIDE + 1) == IDLE ? changes.get(change * CHANGE_STRIDE) : Circuit.NONE;
+    }
+
+    void inspect(int end) {
+        if (end != Circuit.NONE) {
+            inspected[end] = true;
+            reads.add(end);
+        }
+    }
+
+    /** Records that the node must flow. */
+    void need(int node, int cause) {
+        if (!flows(node)) {
+            needs.add(node);
+            needs.add(cause);
+            needs.add(topNeed);
+            needs.add(0);
+            topNeed = needs.size() - NEED_STRIDE;
+        }
+    }
+
+    /** The newest need whose node has no value yet, or none. */
+    int openNeed() {
+        while (topNeed != Circuit.NONE && flows(needNode(topNeed))) {
+            topNeed = needs.get(topNeed + 2);
+        }
+        return topNeed;
+    }
+
+    int needNode(int need) {
+        return needs.get(need);
+    }
+
+    int needCause(int need) {
+        return needs.get(need + 1);
+    }
+
+    /** The level that last chose an origin for the need. It may have been undone since. */
+    int servedAt(int need) {
+        return needs.get(need + 3);
+    }
+
+    void serve(int need, int level) {
+        needs.set(need + 3, level);
+    }
+
+    /** Leaves an atom pending. An optional one may also stay so, which stands for losing its item. */
+    void postpone(int atom, int cause, boolean optional) {
+        setMode(atom, PENDING, cause);
+        (optional ? options : choices).add(atom);
+    }
+
+    /** The first pending atom that must choose, or none. */
+    int openChoice() {
+        firstChoice = firstPending(choices, firstChoice);
+        return firstChoice < choices.size() ? choices.get(firstChoice) : Circuit.NONE;
+    }
+
+    /** The first pending atom that may lose its item, or none. */
+    int openOption() {
+        firstOption = firstPending(options, firstOption);
+        return firstOption < options.size() ? options.get(firstOption) : Circuit.NONE;
+    }
+
+    private int firstPending(IntList atoms, int index) {
+        while (index < atoms.size() && mode[atoms.get(index)] != PENDING) {
+            index++;
+        }
+        return index;
+    }
+
+    void save(Mark mark) {
+        mark.nodes = nodes.size();
+        mark.changes = changes.size();
+        mark.needs = needs.size();
+        mark.topNeed = topNeed;
+        mark.choices = choices.size();
+        mark.firstChoice = firstChoice;
+        mark.options = options.size();
+        mark.firstOption = firstOption;
+        mark.unions = causes.mark();
+        mark.failure = failure;
+    }
+
+    void undo(Mark mark) {
+        while (nodes.size() > mark.nodes) {
+            int node = nodes.removeLast();
+            writer[node] = Circuit.NONE;
+            value[node] = null;
+        }
+        while (changes.size() > mark.changes) {
+            int cause = changes.removeLast();
+            int oldMode = changes.removeLast();
+            int atom = changes.removeLast();
+            mode[atom] = oldMode;
+            atomCause[atom] = cause;
+        }
+        needs.truncate(mark.needs);
+        topNeed = mark.topNeed;
+        choices.truncate(mark.choices);
+        firstChoice = mark.firstChoice;
+        options.truncate(mark.options);
+        firstOption = mark.firstOption;
+        causes.undo(mark.unions);
+        failure = mark.failure;
+    }
+
+    void reset() {
+        undo(EMPTY);
+        causes.reset();
+        reads.clear();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidelock.automaton;
+
+import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A short cut for the usual filters: fields of the item compared with constants, and joined by {@code &&}, {@code ||}
+ * and {@code !}. It answers only plain cases, and leaves the others, all failures among them, to the library.
+ */
+final class Comparisons {
+    /** Up to here, a long and the double nearest to it compare alike with everything. */
+    private static final long EXACT_IN_DOUBLE = 1L << 53;
+
+    /** Null means "ask the library". */
+    interface Test {
+        @Nullable
+        Boolean apply(Value item) throws IOException;
+    }
+
+    private Comparisons() {}
+
+    /** Null if the expression, whose only variable is the item, has another shape. */
+    static @Nullable Test of(CelExpr expression) {
+        String field = field(expression);
+        if (field != null) {
+            return item -> Items.field(item, field) instanceof Boolean truth ? truth : null;
+        }
+        List<CelExpr> arguments = expression.callOrDefault().args();
+        return switch (expression.callOrDefault().function()) {
+            case "!_" -> not(of(arguments.getFirst()));
+            case "_&&_" -> junction(of(arguments.get(0)), of(arguments.get(1)), false);
+            case "_||_" -> junction(of(arguments.get(0)), of(arguments.get(1)), true);
+            case "_==_" -> equality(arguments);
+            case "_!=_" -> not(equality(arguments));
+            case "_<_" -> order(arguments, sign -> sign < 0);
+            case "_<=_" -> order(arguments, sign -> sign <= 0);
+            case "_>_" -> order(arguments, sign -> sign > 0);
+            case "_>=_" -> order(arguments, sign -> sign >= 0);
+            default -> null;
+        };
+    }
+
+    private static @Nullable String field(CelExpr expression) {
+        return expression.getKind() == CelExpr.ExprKind.Kind.SELECT
+                        && !expression.select().testOnly()
+                        && expression.select().operand().getKind() == CelExpr.ExprKind.Kind.IDENT
+                        && expression.select().operand().ident().name().equals(Expressions.ITEM)
+                ? expression.select().field()
+                : null;
+    }
+
+    private static @Nullable Test not(@Nullable Test test) {
+        if (test == null) {
+            return null;
+        }
+        return item -> {
+            Boolean truth = test.apply(item);
+            return truth == null ? null : Boolean.valueOf(!truth);
+        };
+    }
+
+    private static @Nullable Test junction(@Nullable Test left, @Nullable Test right, boolean decisive) {
+        if (left == null || right == null) {
+            return null;
+        }
+        return item -> {
+            Boolean first = left.apply(item);
+            return (first == null || first == decisive) ? first : right.apply(item);
+        };
+    }
+
+    private static @Nullable Test equality(List<CelExpr> arguments) {
+        String field = field(arguments.get(0));
+        CelConstant constant = arguments.get(1).constantOrDefault();
+        if (field == null || constant.getKind() != CelConstant.Kind.STRING_VALUE) {
+            return order(arguments, sign -> sign == 0);
+        }
+        String wanted = constant.stringValue();
+        return item -> Items.field(item, field) instanceof String text ? Boolean.valueOf(text.equals(wanted)) : null;
+    }
+
+    private static @Nullable Test order(List<CelExpr> arguments, IntPredicate accepts) {
+        String field = field(arguments.get(0));
+        CelConstant constant = arguments.get(1).constantOrDefault();
+        double bound = switch (constant.getKind()) {
+            case INT64_VALUE -> plain(constant.int64Value());
+            case DOUBLE_VALUE -> plain(constant.doubleValue());
+            default -> Double.NaN;
+        };
+        if (field == null || Double.isNaN(bound)) {
+            return null;
+        }
+        return item -> {
+            double number = plain(Items.field(item, field));
+            return Double.isNaN(number) ? null : Boolean.valueOf(accepts.test(Double.compare(number, bound)));
+        };
+    }
+
+    /** The number, or NaN for what needs care: no number, a huge one, or negative zero. */
+    private static double plain(@Nullable Object content) {
+        double number = content instanceof Number known ? known.doubleValue() : Double.NaN;
+        return Math.abs(number) < EXACT_IN_DOUBLE && Double.compare(number, -0.0) != 0 ? number : Double.NaN;
+    }
+}

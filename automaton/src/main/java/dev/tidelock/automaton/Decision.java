@@ -1,0 +1,142 @@
+package dev.tidelock.automaton;
+
+import org.jspecify.annotations.Nullable;
+
+/** One level of a search: the mode of a pending atom, or which origin fires and how. It is used again and again. */
+final class Decision {
+    final Colouring.Mark mark = new Colouring.Mark();
+    /** The earlier levels that had a part in the failure of the alternatives tried so far. */
+    final IntList blamed = new IntList();
+
+    /** Why this decision must be made, and has no other alternatives. */
+    int cause;
+
+    /** The need that it serves, or none. */
+    int need;
+
+    int atom;
+
+    private final Flow flow;
+    private final Circuit circuit;
+    private final Preferences preferences;
+    // The origins, or the router's wires, that are yet to be tried.
+    private final IntList untried = new IntList();
+    private boolean amongOrigins;
+    private int tries;
+    private int firstWire;
+
+    /** The order in which alternatives are tried. Without outlets, a router's outputs are tried as they are numbered. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Preferences(Ages ages, @Nullable Outlets outlets, int[] firstRule) {}
+
+    Decision(Flow flow, Preferences preferences) {
+        this.flow = flow;
+        this.preferences = preferences;
+        circuit = flow.circuit;
+    }
+
+    /** Begins to decide a pending atom. A router tries {@code wantedWire} first, unless that is none. */
+    void forPending(int pending, int wantedWire) {
+        begin(pending, Circuit.NONE, flow.colouring.atomCause[pending]);
+        amongOrigins = false;
+        firstWire = wantedWire;
+    }
+
+    /** Begins to choose one of some idle origins. */
+    void forOrigins(IntList origins, int servedNeed, int needCause) {
+        begin(Circuit.NONE, servedNeed, needCause);
+        amongOrigins = true;
+        for (int i = 0; i < origins.size(); i++) {
+            untried.add(origins.get(i));
+        }
+    }
+
+    boolean amongOrigins() {
+        return amongOrigins;
+    }
+
+    private void begin(int firstAtom, int servedNeed, int decisionCause) {
+        flow.colouring.save(mark);
+        blamed.clear();
+        untried.clear();
+        atom = firstAtom;
+        need = servedNeed;
+        cause = decisionCause;
+        tries = 0;
+    }
+
+    /** Moves on, and returns the mode to give to {@link #atom}, or none if all have been tried. */
+    int next(boolean everyClient) {
+        int mode = atom == Circuit.NONE ? Circuit.NONE : nextMode(everyClient);
+        while (mode == Circuit.NONE && amongOrigins && !untried.isEmpty()) {
+            atom = takeBest(null);
+            tries = 0;
+            mode = nextMode(everyClient);
+        }
+        return mode;
+    }
+
+    private int nextMode(boolean everyClient) {
+        if (circuit.kind[atom] == Kind.RULES) {
+            return nextRule();
+        }
+        int attempt = tries++;
+        return switch (circuit.kind[atom]) {
+            case SOURCE -> {
+                boolean worthTrying = attempt == 0 || everyClient || flow.colouring.inspected[atom];
+                yield worthTrying && flow.view.item(atom, attempt) != null ? attempt : Circuit.NONE;
+            }
+            case SPOUT -> attempt == 0 ? 0 : Circuit.NONE;
+            case ROUTER -> nextWire(attempt);
+            default -> attempt <= Colouring.LOSE ? attempt : Circuit.NONE;
+        };
+    }
+
+    private int nextRule() {
+        RuleTable.Row[] rows = circuit.rules(atom).rows;
+        int baseRule = flow.base == null ? Colouring.IDLE : flow.base.mode[atom];
+        while (tries < rows.length) {
+            int rule = (preferences.firstRule()[atom] + tries++) % rows.length;
+            if ((!amongOrigins || rows[rule].originates)
+                    && (baseRule == Colouring.IDLE || rows[rule].covers(rows[baseRule]))) {
+                return rule;
+            }
+        }
+        return Circuit.NONE;
+    }
+
+    private int nextWire(int attempt) {
+        Outlets outlets = preferences.outlets();
+        if (outlets == null) {
+            int outputs = circuit.firstWire[atom + 1] - circuit.firstOutput[atom];
+            int offset = Math.max(0, firstWire - circuit.firstOutput[atom]);
+            return attempt < outputs ? circuit.firstOutput[atom] + (offset + attempt) % outputs : Circuit.NONE;
+        }
+        if (attempt == 0) {
+            flow.colouring.reads.add(atom);
+            int best = outlets.first(atom);
+            firstWire = firstWire == Circuit.NONE ? best : firstWire;
+            return firstWire;
+        }
+        if (attempt == 1) {
+            outlets.addOthers(atom, firstWire, untried);
+        }
+        return untried.isEmpty() ? Circuit.NONE : takeBest(outlets);
+    }
+
+    /** Removes the longest-waiting wire, or without outlets the longest-waiting origin. */
+    private int takeBest(@Nullable Outlets outlets) {
+        int best = 0;
+        for (int i = 1; i < untried.size(); i++) {
+            if (outlets == null
+                    ? preferences.ages().before(untried.get(i), untried.get(best))
+                    : outlets.before(untried.get(i), untried.get(best))) {
+                best = i;
+            }
+        }
+        int taken = untried.get(best);
+        untried.set(best, untried.get(untried.size() - 1));
+        untried.removeLast();
+        return taken;
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what keeps an end from flowing. It searches for a step through the end, supposes ready whatever stopped the
+ * search, and searches again, so that it names everything that is missing and not just the first.
+ */
+final class Explainer implements View {
+    private static final int MAX_ROUNDS = 64;
+
+    private final Circuit circuit;
+    private final View actual;
+    private final IntSet supposed;
+    private final Search search;
+    private final Judge judge;
+
+    Explainer(Circuit circuit, Ends ends) {
+        this.circuit = circuit;
+        actual = new View.Actual(circuit, ends);
+        supposed = new IntSet(circuit.terminals);
+        Decision.Preferences preferences =
+                new Decision.Preferences(new Ages(circuit, ends), null, new int[circuit.atoms]);
+        search = new Search(circuit, this, preferences, true);
+        judge = new Judge(circuit, ends, preferences);
+    }
+
+    @Override
+    public boolean usable(int terminal) {
+        return supposed.contains(terminal) || actual.usable(terminal);
+    }
+
+    @Override
+    public @Nullable Value item(int terminal, int choice) {
+        if (actual.usable(terminal)) {
+            return actual.item(terminal, choice);
+        }
+        return choice == 0 ? UNKNOWN : null;
+    }
+
+    @Override
+    public @Nullable Value cell(int end) {
+        return actual.usable(end) ? actual.cell(end) : UNKNOWN;
+    }
+
+    List<Obstacle> explain(int end) {
+        if (circuit.firstWire[end] == circuit.firstWire[end + 1]) {
+            return List.of();
+        }
+        supposed.add(end);
+        List<Obstacle> obstacles = new ArrayList<>();
+        for (int round = 0; round < MAX_ROUNDS; round++) {
+            if (searchThrough(end)) {
+                return obstacles.isEmpty() ? objections() : obstacles;
+            }
+            int before = obstacles.size();
+            IntSet reads = search.colouring.reads;
+            for (int i = 0; i < reads.size(); i++) {
+                if (!usable(reads.get(i))) {
+                    supposed.add(reads.get(i));
+                    obstacles.add(obstacle(reads.get(i)));
+                }
+            }
+            if (obstacles.size() == before) {
+                obstacles.add(structure(deadEnd()));
+                break;
+            }
+        }
+        return obstacles;
+    }
+
+    private boolean searchThrough(int end) {
+        search.reset();
+        if (circuit.kind[end] == Kind.SOURCE) {
+            search.seed(end);
+        } else {
+            search.colouring.need(circuit.firstNode(end), Causes.NONE);
+        }
+        return search.solve();
+    }
+
+    /** A candidate exists, so only a rival can be in the way. */
+    private List<Obstacle> objections() {
+        Colouring candidate = search.colouring;
+        if (candidate.failure != null) {
+            return List.of(structure(candidate.failure.cause() + ", so the item is to be set aside"));
+        }
+        int objection = judge.objection(candidate, false);
+        if (objection == Circuit.NONE) {
+            return List.of();
+        }
+        List<Obstacle> doubts = new ArrayList<>();
+        for (int terminal = 0; terminal < circuit.terminals; terminal++) {
+            boolean inRival = judge.rivals.colouring.mode[terminal] != Colouring.IDLE
+                    || judge.rivals.colouring.reads.contains(terminal);
+            if (inRival && candidate.mode[terminal] == Colouring.IDLE && !judge.known(terminal)) {
+                doubts.add(obstacle(terminal));
+            }
+        }
+        if (doubts.isEmpty() && circuit.kind[objection] == Kind.PRIORITY_MERGER) {
+            doubts.add(structure(circuit.nodeName(circuit.firstNode(objection)) + " has priority, and can flow"));
+        }
+        return doubts;
+    }
+
+    private String deadEnd() {
+        if (search.gaveUp()) {
+            return "the search for a step ran past its limit";
+        }
+        List<String> cells = new ArrayList<>();
+        boolean items = false;
+        IntSet reads = search.colouring.reads;
+        for (int i = 0; i < reads.size(); i++) {
+            if (circuit.kind[reads.get(i)] == Kind.CELL) {
+                cells.add(circuit.end(reads.get(i)).name());
+            } else {
+                items = true;
+            }
+        }
+        int node = search.flow.conflictNode;
+        String place = node == Circuit.NONE ? "" : " at " + circuit.nodeName(node);
+        if (!cells.isEmpty()) {
+            return "no rule allows flow" + place + " with the present content of " + String.join(", ", cells);
+        }
+        return items
+                ? "filters or guards leave the waiting items no way to flow" + place
+                : "the wiring allows no flow" + place;
+    }
+
+    private Obstacle obstacle(int terminal) {
+        return terminal < circuit.ends
+                ? new Obstacle(Obstacle.Kind.END, terminal, -1, "")
+                : new Obstacle(
+                        Obstacle.Kind.UNSEEN, -1, circuit.openCut(terminal).neighbour(), "");
+    }
+
+    private static Obstacle structure(String detail) {
+        return new Obstacle(Obstacle.Kind.STRUCTURE, -1, -1, detail);
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidelock.automaton;
+
+import com.google.common.collect.Maps;
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.runtime.CelEvaluationException;
+import dev.cel.runtime.CelRuntime;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled CEL expression over items. Any thread may use it. */
+final class Expression {
+    private final String text;
+    private final List<String> variables;
+    private final CelRuntime.Program program;
+    private final Set<Long> freeOfCharge;
+    private final Comparisons.@Nullable Test shortCut;
+
+    Expression(String text, List<String> variables, CelAbstractSyntaxTree tree, CelRuntime.Program program) {
+        this.text = text;
+        this.variables = variables;
+        this.program = program;
+        freeOfCharge = Meter.freeOfCharge(tree.getExpr());
+        shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(tree.getExpr()) : null;
+    }
+
+    boolean holds(Value item) throws ExpressionException {
+        try {
+            Boolean truth = shortCut == null ? null : shortCut.apply(item);
+            if (truth != null) {
+                return truth;
+            }
+        } catch (IOException e) {
+            throw failure(e);
+        }
+        if (evaluate(item) instanceof Boolean truth) {
+            return truth;
+        }
+        throw new ExpressionException(text, "the result is neither true nor false");
+    }
+
+    Value apply(Value... arguments) throws ExpressionException {
+        try {
+            return Items.encode(evaluate(arguments));
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Asks the library, whatever the expression's shape. */
+    Object evaluate(Value... arguments) throws ExpressionException {
+        Meter meter = new Meter(freeOfCharge);
+        try {
+            Map<String, Object> bindings = Maps.newHashMapWithExpectedSize(arguments.length);
+            for (int i = 0; i < arguments.length; i++) {
+                bindings.put(variables.get(i), Items.tree(arguments[i]));
+            }
+            Object result = program.trace(bindings, meter);
+            if (!meter.exceeded()) {
+                return result;
+            }
+        } catch (IOException | CelEvaluationException | RuntimeException e) {
+            if (!meter.exceeded()) {
+                throw failure(e);
+            }
+        }
+        throw new ExpressionException(text, Meter.EXCEEDED);
+    }
+
+    private ExpressionException failure(Exception cause) {
+        return new ExpressionException(
+                text, String.valueOf(cause.getMessage()).replaceFirst("^evaluation error[^ ]*( at \\S+)? ", ""));
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tidelock.automaton;
+
+import com.google.common.base.Ascii;
+
+/** An expression gave no usable result for an item. */
+final class ExpressionException extends Exception {
+    private static final long serialVersionUID = 1;
+    private static final int MAX_CHARACTERS = 300;
+
+    ExpressionException(String expression, String cause) {
+        super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
+    }
+
+    String description() {
+        return String.valueOf(getMessage());
+    }
+
+    private static String shorten(String text) {
+        return Ascii.truncate(text, MAX_CHARACTERS, "...");
+    }
+}

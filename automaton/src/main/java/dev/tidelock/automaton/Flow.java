@@ -1,0 +1,239 @@
+package dev.tidelock.automaton;
+
+import static dev.tidelock.automaton.Colouring.IDLE;
+import static dev.tidelock.automaton.Colouring.LOSE;
+import static dev.tidelock.automaton.Colouring.PASS;
+import static dev.tidelock.automaton.Colouring.PENDING;
+
+import dev.tidelock.model.Value;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each primitive does with an item: draws every consequence of a decision into a colouring. Flow spreads only from
+ * nodes that have a value, so no value can come from nowhere.
+ *
+ * <p>An expression that fails is recorded and gives an unknown result. The item is set aside only if the colouring is
+ * then completed, so a branch that could not have fired anyway condemns nothing.
+ */
+final class Flow {
+    final Circuit circuit;
+    final View view;
+    final Colouring colouring;
+
+    /** If not null, every wire that flows there must flow here too. */
+    @Nullable
+    Colouring base;
+
+    /** A lossy that must pass, or none. */
+    int forcedLossy = Circuit.NONE;
+
+    /** The node at which the last conflict arose. */
+    int conflictNode = Circuit.NONE;
+
+    private final RuleFiring rules;
+    private boolean conflicted;
+    private int conflict;
+    private int spread;
+
+    Flow(Circuit circuit, View view, Ages ages) {
+        this.circuit = circuit;
+        this.view = view;
+        colouring = new Colouring(circuit);
+        rules = new RuleFiring(this, ages);
+    }
+
+    boolean conflicted() {
+        return conflicted;
+    }
+
+    int conflict() {
+        return conflict;
+    }
+
+    void fail(int cause, int node) {
+        if (!conflicted) {
+            conflicted = true;
+            conflict = cause;
+            conflictNode = node;
+        }
+    }
+
+    /** The mark must have been taken when nothing was left to propagate. */
+    void undo(Colouring.Mark mark) {
+        colouring.undo(mark);
+        spread = colouring.nodes.size();
+        conflicted = false;
+    }
+
+    void reset() {
+        colouring.reset();
+        spread = 0;
+        conflicted = false;
+    }
+
+    /** Whether the terminal can take part. If not, that is recorded as read. */
+    boolean usable(int terminal) {
+        if (view.usable(terminal)) {
+            return true;
+        }
+        colouring.reads.add(terminal);
+        return false;
+    }
+
+    /** Gives an idle origin or a pending atom its mode. */
+    void fire(int atom, int mode, int cause) {
+        colouring.setMode(atom, mode, cause);
+        int output = circuit.firstOutput[atom];
+        switch (circuit.kind[atom]) {
+            case SOURCE -> give(atom, Objects.requireNonNull(view.item(atom, mode)), cause);
+            case SPOUT -> {
+                write(output, Value.NULL, Circuit.NONE, cause);
+                write(output + 1, Value.NULL, Circuit.NONE, cause);
+            }
+            case RULES -> rules.begin(atom);
+            case ROUTER -> copy(circuit.firstNode(atom), mode, cause);
+            case LOSSY -> {
+                if (mode == PASS) {
+                    copy(circuit.firstNode(atom), output, cause);
+                }
+            }
+            default -> {
+                // A filter or transformer has a choice only if its result is unknown.
+                if (mode == PASS) {
+                    write(output, View.UNKNOWN, Circuit.NONE, cause);
+                }
+            }
+        }
+    }
+
+    void give(int source, Value item, int cause) {
+        colouring.inspected[source] = false;
+        write(circuit.firstOutput[source], item, source, cause);
+    }
+
+    /** Returns false on a conflict. */
+    boolean propagate() {
+        while (!conflicted && spread < colouring.nodes.size()) {
+            int node = colouring.nodes.get(spread++);
+            int[] readers = circuit.readers[node];
+            for (int i = 0; i < readers.length && !conflicted; i++) {
+                arrive(readers[i], node, colouring.nodeCause[node]);
+            }
+        }
+        return !conflicted;
+    }
+
+    void write(int wire, Value item, int origin, int cause) {
+        int node = circuit.nodeOf[wire];
+        if (colouring.flows(node)) {
+            fail(colouring.causes.union(cause, colouring.nodeCause[node]), node);
+        } else {
+            colouring.write(node, wire, item, origin, cause);
+        }
+    }
+
+    /** Records a failed expression. With no item to set aside, the flow is simply impossible. */
+    void expressionFailed(ExpressionException failure, int origin, int cause, int node) {
+        if (origin == Circuit.NONE) {
+            fail(cause, node);
+        } else if (colouring.failure == null) {
+            colouring.failure = new Colouring.Failure(origin, failure.description());
+        }
+    }
+
+    private void copy(int node, int wire, int cause) {
+        write(wire, colouring.value(node), colouring.origin[node], cause);
+    }
+
+    private void arrive(int wire, int node, int cause) {
+        int atom = circuit.atomOf[wire];
+        switch (circuit.kind[atom]) {
+            case SINK -> {
+                if (usable(atom)) {
+                    colouring.setMode(atom, 0, cause);
+                } else {
+                    fail(cause, node);
+                }
+            }
+            case SYNC -> {
+                colouring.setMode(atom, PASS, cause);
+                copy(node, wire + 1, cause);
+            }
+            case SYNC_DRAIN -> {
+                if (colouring.mode[atom] == IDLE) {
+                    colouring.setMode(atom, 0, cause);
+                    colouring.need(circuit.nodeOf[circuit.otherWire(wire)], cause);
+                }
+            }
+            case ASYNC_DRAIN, PRIORITY_MERGER -> {
+                if (colouring.mode[atom] != IDLE) {
+                    fail(colouring.causes.union(cause, colouring.atomCause[atom]), node);
+                    return;
+                }
+                colouring.setMode(atom, wire, cause);
+                if (circuit.kind[atom] == Kind.PRIORITY_MERGER) {
+                    copy(node, circuit.firstOutput[atom], cause);
+                }
+            }
+            case LOSSY -> passOrPostpone(atom, cause);
+            case FILTER, TRANSFORMER -> evaluate(atom, node, cause);
+            case ROUTER -> {
+                if (base != null && base.mode[atom] != IDLE) {
+                    fire(atom, base.mode[atom], cause);
+                } else {
+                    colouring.postpone(atom, cause, false);
+                }
+            }
+            case RULES -> {
+                if (colouring.mode[atom] == IDLE) {
+                    colouring.postpone(atom, cause, false);
+                } else if (colouring.mode[atom] != PENDING) {
+                    rules.arrive(wire);
+                }
+            }
+            case SOURCE, CELL, SPOUT -> throw new IllegalStateException("an input on " + circuit.kind[atom]);
+        }
+    }
+
+    private boolean mustPass(int atom) {
+        return atom == forcedLossy || (base != null && base.mode[atom] == PASS);
+    }
+
+    private void passOrPostpone(int atom, int cause) {
+        if (mustPass(atom)) {
+            fire(atom, PASS, cause);
+        } else {
+            colouring.postpone(atom, cause, true);
+        }
+    }
+
+    private void evaluate(int atom, int node, int cause) {
+        Value item = colouring.value(node);
+        if (View.unknown(item)) {
+            passOrPostpone(atom, cause);
+            return;
+        }
+        int origin = colouring.origin[node];
+        colouring.inspect(origin);
+        Value result;
+        try {
+            Expression expression = circuit.expression(atom);
+            if (circuit.kind[atom] == Kind.TRANSFORMER) {
+                result = expression.apply(item);
+            } else {
+                result = expression.holds(item) ? item : null;
+            }
+        } catch (ExpressionException e) {
+            expressionFailed(e, origin, cause, node);
+            passOrPostpone(atom, cause);
+            return;
+        }
+        colouring.setMode(atom, result == null ? LOSE : PASS, cause);
+        if (result != null) {
+            write(circuit.firstOutput[atom], result, origin, cause);
+        } else if (mustPass(atom)) {
+            fail(cause, node);
+        }
+    }
+}

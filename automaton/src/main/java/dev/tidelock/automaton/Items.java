@@ -1,0 +1,205 @@
+package dev.tidelock.automaton;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.primitives.UnsignedLong;
+import com.google.protobuf.ByteString;
+import dev.cel.common.values.CelByteString;
+import dev.cel.common.values.NullValue;
+import dev.tidelock.model.Json;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between items and CEL's values. What has been parsed is left on the item: one small field for good, or the
+ * whole tree until the next garbage collection, so that an item in a buffer does not keep it alive.
+ */
+final class Items {
+    private static final int MAX_RESULT_BYTES = 1 << 20;
+    private static final int MAX_KEPT_CHARACTERS = 64;
+
+    private record Field(String name, Object content) {}
+
+    private Items() {}
+
+    static Object tree(Value item) throws IOException {
+        Object tree = item.decoded() instanceof WeakReference<?> kept ? kept.get() : null;
+        if (tree == null) {
+            try (JsonParser parser = parser(item)) {
+                parser.nextToken();
+                tree = read(parser);
+            }
+            item.keepDecoded(new WeakReference<>(tree));
+        }
+        return tree;
+    }
+
+    /** A field of an item that is an object; null if there is none. */
+    static @Nullable Object field(Value item, String name) throws IOException {
+        Object decoded = item.decoded();
+        if (decoded instanceof Field field && field.name().equals(name)) {
+            return field.content();
+        }
+        if (decoded != null) {
+            return tree(item) instanceof Map<?, ?> map ? map.get(name) : null;
+        }
+        Object content = scan(item, name);
+        if (content instanceof Number
+                || content instanceof Boolean
+                || (content instanceof String text && text.length() <= MAX_KEPT_CHARACTERS)) {
+            item.keepDecoded(new Field(name, content));
+        } else {
+            item.keepDecoded(new WeakReference<>(null));
+        }
+        return content;
+    }
+
+    /** Whether two items are the same JSON value or the same bytes. */
+    static boolean same(Value left, Value right) {
+        try {
+            return left.equals(right) || (!left.opaque() && !right.opaque() && sameTrees(tree(left), tree(right)));
+        } catch (IOException e) {
+            // Text past the parser's limits equals only itself.
+            return false;
+        }
+    }
+
+    static Value encode(Object result) throws IOException {
+        ByteString.Output bytes = ByteString.newOutput();
+        try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
+            write(result, json, bytes);
+        }
+        return new Value(bytes.toByteString(), false);
+    }
+
+    private static JsonParser parser(Value item) throws IOException {
+        if (item.opaque()) {
+            throw new IOException("the item is opaque bytes, not JSON");
+        }
+        return Json.MAPPER.getFactory().createParser(item.bytes().toByteArray());
+    }
+
+    /** Reads to the end, because of a repeated name the last counts. */
+    private static @Nullable Object scan(Value item, String name) throws IOException {
+        Object content = null;
+        try (JsonParser parser = parser(item)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                return null;
+            }
+            for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                parser.nextToken();
+                if (key.equals(name)) {
+                    content = read(parser);
+                } else {
+                    parser.skipChildren();
+                }
+            }
+        }
+        return content;
+    }
+
+    private static Object read(JsonParser parser) throws IOException {
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                Map<String, Object> map = new LinkedHashMap<>();
+                for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                    parser.nextToken();
+                    map.put(key, read(parser));
+                }
+                yield map;
+            }
+            case START_ARRAY -> {
+                List<Object> list = new ArrayList<>();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    list.add(read(parser));
+                }
+                yield list;
+            }
+            case VALUE_NUMBER_INT -> {
+                if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+                    yield parser.getDoubleValue();
+                }
+                yield parser.getLongValue();
+            }
+            case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
+            case VALUE_STRING -> parser.getText();
+            case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+            case VALUE_NULL -> NullValue.NULL_VALUE;
+            case null, default -> throw new IOException("the item is not JSON");
+        };
+    }
+
+    private static boolean sameTrees(@Nullable Object left, @Nullable Object right) {
+        return switch (left) {
+            case Long whole when right instanceof Double real -> sameNumbers(whole, real);
+            case Double real when right instanceof Long whole -> sameNumbers(whole, real);
+            case Double real when right instanceof Double other -> real.doubleValue() == other.doubleValue();
+            case List<?> list
+            when right instanceof List<?> other && list.size() == other.size() -> {
+                boolean same = true;
+                for (int i = 0; same && i < list.size(); i++) {
+                    same = sameTrees(list.get(i), other.get(i));
+                }
+                yield same;
+            }
+            case Map<?, ?> map
+            when right instanceof Map<?, ?> other && map.size() == other.size() ->
+                map.entrySet().stream().allMatch(entry -> sameTrees(entry.getValue(), other.get(entry.getKey())));
+            case null -> false;
+            default -> left.equals(right);
+        };
+    }
+
+    private static boolean sameNumbers(long whole, double real) {
+        return Double.isFinite(real) && BigDecimal.valueOf(whole).compareTo(new BigDecimal(real)) == 0;
+    }
+
+    private static void write(@Nullable Object result, JsonGenerator json, ByteString.Output bytes) throws IOException {
+        switch (result) {
+            case NullValue _ -> json.writeNull();
+            case Boolean truth -> json.writeBoolean(truth);
+            case Long whole -> json.writeNumber(whole);
+            case UnsignedLong whole -> json.writeNumber(whole.bigIntegerValue());
+            case Double real when Double.isFinite(real) -> json.writeNumber(real);
+            case String text -> json.writeString(text);
+            case CelByteString binary -> json.writeBinary(binary.toByteArray());
+            case Instant instant -> json.writeString(instant.toString());
+            case Duration duration ->
+                json.writeString(BigDecimal.valueOf(duration.toSeconds())
+                                .add(BigDecimal.valueOf(duration.toNanosPart(), 9))
+                                .stripTrailingZeros()
+                                .toPlainString()
+                        + "s");
+            case Collection<?> list -> {
+                json.writeStartArray();
+                for (Object element : list) {
+                    write(element, json, bytes);
+                }
+                json.writeEndArray();
+            }
+            case Map<?, ?> map -> {
+                json.writeStartObject();
+                for (Map.Entry<?, ?> entry : map.entrySet()) {
+                    json.writeFieldName(String.valueOf(entry.getKey()));
+                    write(entry.getValue(), json, bytes);
+                }
+                json.writeEndObject();
+            }
+            case null, default -> throw new IOException("JSON cannot hold the result " + result);
+        }
+        if (bytes.size() + json.getOutputBuffered() > MAX_RESULT_BYTES) {
+            throw new IOException("the result is over " + MAX_RESULT_BYTES + " bytes");
+        }
+    }
+}

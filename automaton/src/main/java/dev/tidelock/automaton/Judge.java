@@ -1,0 +1,134 @@
+package dev.tidelock.automaton;
+
+import static dev.tidelock.automaton.Colouring.LOSE;
+import static dev.tidelock.automaton.Colouring.PASS;
+import static dev.tidelock.automaton.Colouring.PENDING;
+
+/**
+ * Context dependence: decides whether a candidate may lose what it loses and pass over what it passes over. It looks
+ * for a rival that would rule the candidate out, in a view where all that is uncertain favours the rival.
+ */
+final class Judge {
+    /** The ends on which the last acquittal rests. Some may be used by the candidate. */
+    final IntSet reasons;
+
+    /** Holds the rival after a conviction. */
+    final Search rivals;
+
+    private final Circuit circuit;
+    private final View.Possible view;
+    private final Colouring.Mark assumed = new Colouring.Mark();
+    private final IntList losers = new IntList();
+
+    Judge(Circuit circuit, Ends ends, Decision.Preferences preferences) {
+        this.circuit = circuit;
+        view = new View.Possible(circuit, ends);
+        reasons = new IntSet(circuit.ends);
+        rivals = new Search(
+                circuit, view, new Decision.Preferences(preferences.ages(), null, preferences.firstRule()), false);
+    }
+
+    /** The lossy or priority merger at which the candidate is, or may be, ruled out. None if it is allowed. */
+    int objection(Colouring candidate, boolean waivePriorities) {
+        reasons.clear();
+        losers.clear();
+        for (int change = 0; change < candidate.changes(); change++) {
+            int atom = candidate.drawnIn(change);
+            if (atom == Circuit.NONE) {
+                continue;
+            }
+            if (circuit.kind[atom] == Kind.LOSSY && candidate.mode[atom] == LOSE) {
+                losers.add(atom);
+            } else if (circuit.kind[atom] == Kind.PRIORITY_MERGER
+                    && candidate.mode[atom] != circuit.firstWire[atom]
+                    && !waivePriorities
+                    && mayFlow(circuit.firstNode(atom))) {
+                return atom;
+            }
+        }
+        return losers.isEmpty() ? Circuit.NONE : needlessLoser(candidate);
+    }
+
+    /** Whether every terminal is as it seems, so that a rival which may exist does exist. */
+    boolean allKnown() {
+        for (int terminal = 0; terminal < circuit.terminals; terminal++) {
+            if (circuit.firstWire[terminal] < circuit.firstWire[terminal + 1] || circuit.kind[terminal] == Kind.CELL) {
+                if (!view.known(terminal)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    boolean known(int terminal) {
+        return view.known(terminal);
+    }
+
+    private boolean mayFlow(int node) {
+        rivals.reset();
+        rivals.flow.base = null;
+        rivals.flow.forcedLossy = Circuit.NONE;
+        rivals.colouring.need(node, Causes.NONE);
+        return rivalExists();
+    }
+
+    private int needlessLoser(Colouring candidate) {
+        Flow flow = rivals.flow;
+        rivals.reset();
+        flow.base = candidate;
+        flow.forcedLossy = Circuit.NONE;
+        for (int change = 0; change < candidate.changes(); change++) {
+            if (candidate.drawnIn(change) != Circuit.NONE) {
+                repeatOrigin(candidate.drawnIn(change), candidate);
+            }
+        }
+        if (!flow.propagate()) {
+            throw new IllegalStateException("a candidate conflicts with itself");
+        }
+        flow.colouring.save(assumed);
+        for (int i = 0; i < losers.size(); i++) {
+            int loser = losers.get(i);
+            rivals.restart(assumed);
+            flow.forcedLossy = loser;
+            if (flow.colouring.mode[loser] == PENDING) {
+                flow.fire(loser, PASS, Causes.NONE);
+            }
+            if (rivals.solve() || rivals.gaveUp()) {
+                return loser;
+            }
+        }
+        keepReasons();
+        return Circuit.NONE;
+    }
+
+    private void repeatOrigin(int atom, Colouring candidate) {
+        switch (circuit.kind[atom]) {
+            case SOURCE -> {
+                rivals.colouring.setMode(atom, candidate.mode[atom], Causes.NONE);
+                rivals.flow.give(atom, candidate.value(circuit.firstNode(atom)), Causes.NONE);
+            }
+            case SPOUT -> rivals.flow.fire(atom, 0, Causes.NONE);
+            // The rival may use another rule, so long as the same ports flow.
+            case RULES -> rivals.colouring.postpone(atom, Causes.NONE, false);
+            default -> {}
+        }
+    }
+
+    private boolean rivalExists() {
+        if (rivals.solve() || rivals.gaveUp()) {
+            return true;
+        }
+        keepReasons();
+        return false;
+    }
+
+    private void keepReasons() {
+        IntSet reads = rivals.colouring.reads;
+        for (int i = 0; i < reads.size(); i++) {
+            if (view.known(reads.get(i))) {
+                reasons.add(reads.get(i));
+            }
+        }
+    }
+}

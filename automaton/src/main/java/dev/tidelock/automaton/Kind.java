@@ -1,0 +1,18 @@
+package dev.tidelock.automaton;
+
+/** What an atom of a {@link Circuit} does. An unmatched cut wire is a source or a sink that is never ready. */
+enum Kind {
+    SOURCE,
+    SINK,
+    CELL,
+    SYNC,
+    SYNC_DRAIN,
+    ASYNC_DRAIN,
+    SPOUT,
+    LOSSY,
+    FILTER,
+    TRANSFORMER,
+    ROUTER,
+    PRIORITY_MERGER,
+    RULES
+}

@@ -1,0 +1,184 @@
+package dev.tidelock.automaton;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the outputs of each router in longest-waiting order, leaving out those that are plainly blocked, so that a
+ * router's width does not show in the cost of a step. The order may be too hopeful, since nobody reports that an end
+ * has stopped waiting, and is checked as it is read.
+ */
+final class Outlets {
+    private static final int MAX_WIRES_WALKED = 64;
+
+    /** Some terminals that must be ready for a wire to flow, and some sinks that its item may reach. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Outlook(int[] required, int[] sinks) {}
+
+    private final Circuit circuit;
+    private final View view;
+    private final Ages ages;
+    private final Queues queues;
+    private final @Nullable Outlook[] outlooks;
+    private final List<@Nullable IntList> wiresByTerminal;
+    private final boolean[] indexed;
+    private final long[] servedSince;
+    private final long[] servedTurn;
+    private final IntSet walked;
+
+    Outlets(Circuit circuit, View view, Ages ages) {
+        this.circuit = circuit;
+        this.view = view;
+        this.ages = ages;
+        queues = new Queues(circuit.atoms, circuit.wires);
+        outlooks = new Outlook[circuit.wires];
+        wiresByTerminal = new ArrayList<>(Arrays.asList(new IntList[circuit.terminals]));
+        indexed = new boolean[circuit.atoms];
+        servedSince = new long[circuit.wires];
+        servedTurn = new long[circuit.wires];
+        walked = new IntSet(circuit.nodes);
+        Arrays.fill(servedSince, Long.MIN_VALUE);
+        Arrays.setAll(servedTurn, wire -> wire - circuit.wires);
+    }
+
+    /** The router's longest-waiting output that is not plainly blocked, or none. */
+    int first(int router) {
+        if (!indexed[router]) {
+            index(router);
+        }
+        int wire = queues.first(router);
+        while (wire != Queues.NONE && refresh(wire)) {
+            wire = queues.first(router);
+        }
+        return wire;
+    }
+
+    /** Adds the router's outputs that may not be blocked, other than {@code except}. */
+    void addOthers(int router, int except, IntList wires) {
+        for (int i = 0; i < queues.size(router); i++) {
+            if (queues.get(router, i) != except) {
+                wires.add(queues.get(router, i));
+            }
+        }
+    }
+
+    /** Orders outputs of one router. */
+    boolean before(int leftWire, int rightWire) {
+        return queues.before(leftWire, rightWire);
+    }
+
+    /** Takes in a change of an end, and adds the routers that it may have unblocked. */
+    void changed(int end, IntSet routers) {
+        IntList wires = wiresByTerminal.get(end);
+        for (int i = 0; wires != null && i < wires.size(); i++) {
+            refresh(wires.get(i));
+            routers.add(circuit.atomOf[wires.get(i)]);
+        }
+    }
+
+    void served(int wire) {
+        servedSince[wire] = ages.latest();
+        servedTurn[wire] = ages.nextTurn();
+        int router = circuit.atomOf[wire];
+        if (queues.queueOf(wire) == router) {
+            boolean ownClock = outlook(wire).sinks().length == 0;
+            queues.put(router, wire, ownClock ? servedSince[wire] : queues.since(wire), servedTurn[wire]);
+        }
+    }
+
+    /** Since when the sinks behind an output have waited; {@link Ages#NEVER} if it is plainly blocked. */
+    long since(int wire) {
+        Outlook outlook = outlook(wire);
+        for (int terminal : outlook.required()) {
+            if (!view.usable(terminal)) {
+                return Ages.NEVER;
+            }
+        }
+        if (outlook.sinks().length == 0) {
+            return servedSince[wire];
+        }
+        long since = Ages.NEVER - 1;
+        for (int sink : outlook.sinks()) {
+            since = Math.min(since, ages.since(sink));
+        }
+        // An output that drops its items leaves its sinks waiting, and must not be preferred for that for ever.
+        return Math.max(since, servedSince[wire]);
+    }
+
+    /** Returns whether the wire's place changed. */
+    private boolean refresh(int wire) {
+        long since = since(wire);
+        if (since == Ages.NEVER) {
+            queues.remove(wire);
+            return true;
+        }
+        if (queues.queueOf(wire) != Queues.NONE && queues.since(wire) == since) {
+            return false;
+        }
+        queues.put(circuit.atomOf[wire], wire, since, servedTurn[wire]);
+        return true;
+    }
+
+    private void index(int router) {
+        indexed[router] = true;
+        for (int wire = circuit.firstOutput[router]; wire < circuit.firstWire[router + 1]; wire++) {
+            follow(outlook(wire).required(), wire);
+            follow(outlook(wire).sinks(), wire);
+            refresh(wire);
+        }
+    }
+
+    private void follow(int[] terminals, int wire) {
+        for (int terminal : terminals) {
+            IntList wires = wiresByTerminal.get(terminal);
+            if (wires == null) {
+                wires = new IntList();
+                wiresByTerminal.set(terminal, wires);
+            }
+            if (wires.isEmpty() || wires.get(wires.size() - 1) != wire) {
+                wires.add(wire);
+            }
+        }
+    }
+
+    private Outlook outlook(int wire) {
+        Outlook outlook = outlooks[wire];
+        if (outlook == null) {
+            outlook = new Outlook(walk(circuit.nodeOf[wire], true), walk(circuit.nodeOf[wire], false));
+            outlooks[wire] = outlook;
+        }
+        return outlook;
+    }
+
+    /** The nearest terminals that must flow with the node, or else the nearest sinks downstream of it. */
+    private int[] walk(int start, boolean required) {
+        IntList terminals = new IntList();
+        walked.clear();
+        walked.add(start);
+        int budget = MAX_WIRES_WALKED;
+        for (int i = 0; i < walked.size() && budget > 0; i++) {
+            int[] readers = circuit.readers[walked.get(i)];
+            for (int reader = 0; reader < readers.length && budget > 0; reader++, budget--) {
+                int wire = readers[reader];
+                int atom = circuit.atomOf[wire];
+                Kind kind = circuit.kind[atom];
+                if (kind == Kind.SINK) {
+                    terminals.add(atom);
+                } else if (required && kind == Kind.SYNC_DRAIN) {
+                    walked.add(circuit.nodeOf[circuit.otherWire(wire)]);
+                } else if (!required || kind == Kind.SYNC || kind == Kind.PRIORITY_MERGER) {
+                    for (int out = circuit.firstOutput[atom]; out < circuit.firstWire[atom + 1]; out++) {
+                        walked.add(circuit.nodeOf[out]);
+                    }
+                }
+            }
+            int[] writers = circuit.writers[walked.get(i)];
+            if (required && writers.length == 1 && circuit.kind[circuit.atomOf[writers[0]]] == Kind.SOURCE) {
+                terminals.add(circuit.atomOf[writers[0]]);
+            }
+        }
+        return terminals.toArray();
+    }
+}

@@ -1,0 +1,234 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the chosen rule of a rule-based atom. Each output flows as soon as the inputs it is made from do. */
+final class RuleFiring {
+    private enum Truth {
+        YES,
+        NO,
+        UNKNOWN
+    }
+
+    private final Flow flow;
+    private final Circuit circuit;
+    private final Colouring colouring;
+    private final Ages ages;
+
+    // The atom in hand, what its results rest on, and the origin of the term last evaluated.
+    private int atom;
+    private int cause;
+    private int origin;
+
+    RuleFiring(Flow flow, Ages ages) {
+        this.flow = flow;
+        this.ages = ages;
+        circuit = flow.circuit;
+        colouring = flow.colouring;
+    }
+
+    /** The atom's mode has just been set to the number of a rule. */
+    void begin(int chosenAtom) {
+        RuleTable.Row row = select(chosenAtom);
+        int first = circuit.firstWire[atom];
+        for (int wire = first; wire < circuit.firstOutput[atom]; wire++) {
+            if (row.ports.get(wire - first)) {
+                colouring.need(circuit.nodeOf[wire], cause);
+            } else if (colouring.flows(circuit.nodeOf[wire])) {
+                exclude(wire);
+                return;
+            }
+        }
+        for (int cell : row.cells) {
+            colouring.reads.add(cell);
+            if (!flow.usable(cell)) {
+                fail();
+                return;
+            }
+            colouring.nextCell[cell] = flow.view.cell(cell);
+        }
+        if (all(row.earlyGuards) == Truth.NO) {
+            fail();
+        } else {
+            advance(row);
+        }
+    }
+
+    /** A value has reached an input of an atom whose rule is chosen. */
+    void arrive(int wire) {
+        RuleTable.Row row = select(circuit.atomOf[wire]);
+        if (row.ports.get(wire - circuit.firstWire[atom])) {
+            advance(row);
+        } else {
+            exclude(wire);
+        }
+    }
+
+    private RuleTable.Row select(int selected) {
+        atom = selected;
+        cause = colouring.atomCause[atom];
+        return circuit.rules(atom).rows[colouring.mode[atom]];
+    }
+
+    private void exclude(int wire) {
+        int node = circuit.nodeOf[wire];
+        flow.fail(colouring.causes.union(cause, colouring.nodeCause[node]), node);
+    }
+
+    private void fail() {
+        flow.fail(cause, someNode());
+    }
+
+    private int someNode() {
+        return circuit.firstWire[atom] < circuit.firstWire[atom + 1] ? circuit.firstNode(atom) : Circuit.NONE;
+    }
+
+    private void advance(RuleTable.Row row) {
+        Rule rule = row.rule;
+        boolean complete = true;
+        for (int i = 0; i < rule.inputs().size(); i++) {
+            int node = input(rule.inputs().get(i));
+            if (colouring.flows(node)) {
+                cause = colouring.causes.union(cause, colouring.nodeCause[node]);
+            } else {
+                complete = false;
+            }
+        }
+        if (complete && all(row.lateGuards) == Truth.NO) {
+            fail();
+            return;
+        }
+        for (int i = 0; i < rule.outputs().size(); i++) {
+            Rule.Assignment output = rule.outputs().get(i);
+            int wire = circuit.firstOutput[atom] + output.target();
+            if (colouring.writer[circuit.nodeOf[wire]] != wire && arrived(row.feeds.get(i))) {
+                Value item = evaluate(output.term());
+                if (item == null) {
+                    fail();
+                    return;
+                }
+                flow.write(wire, item, origin, cause);
+            }
+        }
+        for (int i = 0; complete && i < rule.updates().size(); i++) {
+            Rule.Assignment update = rule.updates().get(i);
+            colouring.nextCell[circuit.rules(atom).cells[update.target()]] = evaluate(update.term());
+        }
+    }
+
+    private int input(int index) {
+        return circuit.nodeOf[circuit.firstWire[atom] + index];
+    }
+
+    private boolean arrived(BitSet inputs) {
+        for (int index = inputs.nextSetBit(0); index >= 0; index = inputs.nextSetBit(index + 1)) {
+            if (!colouring.flows(input(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Truth all(List<Guard> guards) {
+        Truth all = Truth.YES;
+        for (int i = 0; i < guards.size() && all != Truth.NO; i++) {
+            Truth truth = judge(guards.get(i));
+            all = truth == Truth.YES ? all : truth;
+        }
+        return all;
+    }
+
+    private Truth judge(Guard guard) {
+        return switch (guard) {
+            case Guard.Equal(Term left, Term right) -> equal(left, right);
+            case Guard.Not(List<Guard> guards) ->
+                switch (all(guards)) {
+                    case YES -> Truth.NO;
+                    case NO -> Truth.YES;
+                    case UNKNOWN -> Truth.UNKNOWN;
+                };
+        };
+    }
+
+    private Truth equal(Term leftTerm, Term rightTerm) {
+        Value left = evaluate(leftTerm);
+        int leftOrigin = origin;
+        Value right = evaluate(rightTerm);
+        if (left == null || right == null) {
+            Value other = left == null ? right : left;
+            if (View.unknown(other) && !((left == null ? rightTerm : leftTerm) instanceof Term.Input)) {
+                return Truth.UNKNOWN;
+            }
+            return other == null ? Truth.YES : Truth.NO;
+        }
+        if (View.unknown(left) || View.unknown(right)) {
+            return Truth.UNKNOWN;
+        }
+        colouring.inspect(leftOrigin);
+        colouring.inspect(origin);
+        return Items.same(left, right) ? Truth.YES : Truth.NO;
+    }
+
+    private @Nullable Value evaluate(Term term) {
+        origin = Circuit.NONE;
+        return switch (term) {
+            case Term.Empty _ -> null;
+            case Term.Constant(Value value) -> value;
+            case Term.Input(int index) -> {
+                origin = colouring.origin[input(index)];
+                yield colouring.value(input(index));
+            }
+            case Term.Memory(int cell) -> {
+                origin = circuit.rules(atom).cells[cell];
+                yield flow.view.cell(origin);
+            }
+            case Term.Cel cel -> call(cel);
+        };
+    }
+
+    private @Nullable Value call(Term.Cel term) {
+        Value[] arguments = new Value[term.arguments().size()];
+        boolean unknown = false;
+        int suspect = Circuit.NONE;
+        for (int i = 0; i < arguments.length; i++) {
+            Value argument = evaluate(term.arguments().get(i));
+            if (argument == null) {
+                return null;
+            }
+            arguments[i] = argument;
+            unknown |= View.unknown(argument);
+            colouring.inspect(origin);
+            suspect = likelierAtFault(suspect, origin);
+        }
+        origin = suspect;
+        if (unknown) {
+            return View.UNKNOWN;
+        }
+        try {
+            return circuit.rules(atom).expression(term).apply(arguments);
+        } catch (ExpressionException e) {
+            flow.expressionFailed(e, suspect, cause, someNode());
+            return View.UNKNOWN;
+        }
+    }
+
+    /**
+     * Of several arguments nobody can say which made an expression fail. An item goes before a cell, and the older item
+     * before the younger, so that a bad item cannot stay while the good ones that meet it are set aside.
+     */
+    private int likelierAtFault(int left, int right) {
+        if (left == Circuit.NONE || right == Circuit.NONE) {
+            return Math.max(left, right);
+        }
+        if (circuit.kind[left] == Kind.CELL || circuit.kind[right] == Kind.CELL) {
+            return circuit.kind[right] == Kind.CELL ? left : right;
+        }
+        return ages.before(left, right) ? left : right;
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+
+/** The rules of one rule-based atom, with what each reads worked out. Ports are numbered in a row, inputs first. */
+final class RuleTable {
+    /** One rule. */
+    static final class Row {
+        final Rule rule;
+        final BitSet ports = new BitSet();
+        /** For each of the rule's outputs, the inputs that its value is made from. */
+        final List<BitSet> feeds = new ArrayList<>();
+        /** Those that read no input, and so can be judged as soon as the rule is chosen. */
+        final List<Guard> earlyGuards = new ArrayList<>();
+
+        final List<Guard> lateGuards = new ArrayList<>();
+        /** The ends of the cells that it reads or writes. */
+        int[] cells = IntList.NONE;
+
+        private Row(Rule rule) {
+            this.rule = rule;
+        }
+
+        /** Whether it can begin a step: it makes a value from no input, or has no ports at all. */
+        boolean originates;
+
+        boolean covers(Row other) {
+            for (int port = other.ports.nextSetBit(0); port >= 0; port = other.ports.nextSetBit(port + 1)) {
+                if (!ports.get(port)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    final Row[] rows;
+    /** Each cell's end. */
+    final int[] cells;
+
+    final boolean originates;
+    /** For each output, the inputs that it is made from in any rule. */
+    final BitSet[] feeds;
+    /** The outputs that some rule makes from no input. */
+    final BitSet originated = new BitSet();
+
+    private final IdentityHashMap<Term.Cel, Expression> expressions = new IdentityHashMap<>();
+
+    RuleTable(List<Rule> rules, int inputs, int outputs, int[] cells) {
+        this.cells = cells;
+        feeds = new BitSet[outputs];
+        Arrays.setAll(feeds, _ -> new BitSet());
+        rows = rules.stream().map(rule -> row(rule, inputs)).toArray(Row[]::new);
+        originates = Arrays.stream(rows).anyMatch(row -> row.originates);
+    }
+
+    Expression expression(Term.Cel term) {
+        return Objects.requireNonNull(expressions.get(term));
+    }
+
+    private Row row(Rule rule, int inputs) {
+        Row row = new Row(rule);
+        BitSet usedCells = new BitSet();
+        rule.inputs().forEach(row.ports::set);
+        for (Rule.Assignment output : rule.outputs()) {
+            BitSet read = new BitSet();
+            scan(output.term(), read, usedCells);
+            row.ports.set(inputs + output.target());
+            row.feeds.add(read);
+            feeds[output.target()].or(read);
+            if (read.isEmpty()) {
+                originated.set(output.target());
+                row.originates = true;
+            }
+        }
+        for (Guard guard : rule.guards()) {
+            BitSet read = new BitSet();
+            scan(guard, read, usedCells);
+            (read.isEmpty() ? row.earlyGuards : row.lateGuards).add(guard);
+        }
+        for (Rule.Assignment update : rule.updates()) {
+            usedCells.set(update.target());
+            scan(update.term(), new BitSet(), usedCells);
+        }
+        row.originates |= row.ports.isEmpty();
+        row.cells = usedCells.stream().map(cell -> cells[cell]).toArray();
+        return row;
+    }
+
+    private void scan(Guard guard, BitSet inputs, BitSet usedCells) {
+        switch (guard) {
+            case Guard.Equal(Term left, Term right) -> {
+                scan(left, inputs, usedCells);
+                scan(right, inputs, usedCells);
+            }
+            case Guard.Not(List<Guard> guards) -> guards.forEach(inner -> scan(inner, inputs, usedCells));
+        }
+    }
+
+    private void scan(Term term, BitSet inputs, BitSet usedCells) {
+        switch (term) {
+            case Term.Input(int index) -> inputs.set(index);
+            case Term.Memory(int cell) -> usedCells.set(cell);
+            case Term.Cel cel -> {
+                expressions.put(cel, Expressions.compile(cel.expression(), cel.variables()));
+                cel.arguments().forEach(argument -> scan(argument, inputs, usedCells));
+            }
+            case Term.Empty _, Term.Constant _ -> {}
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package dev.tidelock.automaton;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes a colouring to a candidate, by depth-first search that jumps back to the latest decision with a part in
+ * each failure. Needs are met first, then routers and rules choose, and lossies come last, since losing always works.
+ */
+final class Search {
+    /** Finding a step is NP-complete, and one connector must not hold its shard's thread for ever. */
+    private static final int MAX_BACKJUMPS = 200_000;
+
+    final Flow flow;
+    final Colouring colouring;
+
+    private final Decision.Preferences preferences;
+    private final boolean decidesOptions;
+    private final List<Decision> decisions = new ArrayList<>();
+    private final IntList seed = new IntList();
+    private @Nullable Upstream upstream;
+    private int depth;
+    private int backjumps;
+    private boolean exhaustive;
+    private boolean mayHaveStrays;
+
+    /** A search that only asks whether a candidate exists need not decide options, and leaves lossies pending. */
+    Search(Circuit circuit, View view, Decision.Preferences preferences, boolean decidesOptions) {
+        this.preferences = preferences;
+        this.decidesOptions = decidesOptions;
+        flow = new Flow(circuit, view, preferences.ages());
+        colouring = flow.colouring;
+    }
+
+    void reset() {
+        flow.reset();
+        depth = 0;
+        backjumps = 0;
+        exhaustive = false;
+        mayHaveStrays = false;
+    }
+
+    /** Takes back all decisions, and what was assumed since the mark. */
+    void restart(Colouring.Mark mark) {
+        flow.undo(mark);
+        depth = 0;
+    }
+
+    /** Until the next reset, visits every candidate rather than skipping those that would fail for the same cause. */
+    void beExhaustive() {
+        exhaustive = true;
+    }
+
+    /** Whether the last search ended for lack of time, and so proves nothing. */
+    boolean gaveUp() {
+        return backjumps > MAX_BACKJUMPS;
+    }
+
+    /** Whether an origin may have fired that has nothing to do with the rest of the candidate. */
+    boolean mayHaveStrays() {
+        return mayHaveStrays;
+    }
+
+    /** Requires that this origin fires. */
+    void seed(int origin) {
+        seed.clear();
+        seed.add(origin);
+        requireOneOf(seed);
+    }
+
+    /** Requires that one of these idle origins fires. With none, the present candidate is given up. */
+    void requireOneOf(IntList origins) {
+        push().forOrigins(origins, Circuit.NONE, Causes.NONE);
+        takeFirstAlternative();
+    }
+
+    /** Gives up the present candidate, and every other that shares the decisions behind {@code cause}. */
+    void reject(int cause) {
+        for (int level = 1; level <= depth; level++) {
+            Decision decision = decisions.get(level - 1);
+            if (decision.amongOrigins() && decision.atom < colouring.inspected.length) {
+                colouring.inspect(decision.atom);
+            }
+        }
+        flow.fail(cause, Circuit.NONE);
+    }
+
+    /** Gives up the present candidate alone. */
+    void reject() {
+        int cause = Causes.NONE;
+        for (int level = 1; level <= depth; level++) {
+            cause = colouring.causes.union(cause, Causes.decision(level));
+        }
+        reject(cause);
+    }
+
+    /** Returns whether the colouring is now a candidate. If not, there is none left. */
+    boolean solve() {
+        while (true) {
+            if (!flow.propagate()) {
+                if (!backjump()) {
+                    return false;
+                }
+                continue;
+            }
+            int need = colouring.openNeed();
+            if (need != Circuit.NONE) {
+                meet(need);
+                continue;
+            }
+            int atom = colouring.openChoice();
+            if (atom == Circuit.NONE && decidesOptions) {
+                atom = colouring.openOption();
+            }
+            if (atom == Circuit.NONE) {
+                return true;
+            }
+            push().forPending(atom, Circuit.NONE);
+            takeFirstAlternative();
+        }
+    }
+
+    private void meet(int need) {
+        if (upstream == null) {
+            upstream = new Upstream(flow, preferences.outlets());
+        }
+        int node = colouring.needNode(need);
+        upstream.walk(node);
+        if (upstream.pendingWire != Circuit.NONE) {
+            push().forPending(flow.circuit.atomOf[upstream.pendingWire], upstream.pendingWire);
+            takeFirstAlternative();
+            return;
+        }
+        int cause = colouring.causes.union(colouring.needCause(need), upstream.barriers);
+        int level = colouring.servedAt(need);
+        boolean served = level > 0 && level <= depth && decisions.get(level - 1).need == need;
+        if (served && !upstream.waitingRule) {
+            // The origin that was chosen to feed this node has gone elsewhere.
+            flow.fail(colouring.causes.union(cause, Causes.decision(level)), node);
+        } else if (upstream.origins.isEmpty()) {
+            flow.fail(cause, node);
+        } else {
+            mayHaveStrays |= upstream.waitingRule;
+            push().forOrigins(upstream.origins, need, cause);
+            colouring.serve(need, depth);
+            takeFirstAlternative();
+        }
+    }
+
+    private Decision push() {
+        if (depth == decisions.size()) {
+            decisions.add(new Decision(flow, preferences));
+        }
+        return decisions.get(depth++);
+    }
+
+    private void takeFirstAlternative() {
+        Decision decision = decisions.get(depth - 1);
+        int mode = decision.next(exhaustive);
+        if (mode == Circuit.NONE) {
+            depth--;
+            flow.fail(decision.cause, Circuit.NONE);
+        } else {
+            take(decision, mode);
+        }
+    }
+
+    private void take(Decision decision, int mode) {
+        int cause = Causes.decision(depth);
+        flow.fire(decision.atom, mode, decision.amongOrigins() ? cause : colouring.causes.union(cause, decision.cause));
+    }
+
+    private boolean backjump() {
+        Causes causes = colouring.causes;
+        causes.beginAnalysis();
+        causes.blame(flow.conflict());
+        backjumps++;
+        for (; depth > 0 && !gaveUp(); depth--) {
+            if (!exhaustive && !causes.blamed(depth)) {
+                continue;
+            }
+            Decision decision = decisions.get(depth - 1);
+            for (int i = 0; i < decision.blamed.size(); i++) {
+                causes.blameLevel(decision.blamed.get(i));
+            }
+            int mode = decision.next(exhaustive);
+            if (mode != Circuit.NONE) {
+                causes.copyBlamedBelow(depth, decision.blamed);
+                flow.undo(decision.mark);
+                take(decision, mode);
+                return true;
+            }
+            causes.blame(decision.cause);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tidelock.automaton;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The terminals as one search is to see them: as they are, or as they might be. */
+interface View {
+    /** Any item, or in a cell any content. Every test of it may come out either way. It is compared by identity. */
+    Value UNKNOWN = new Value(ByteString.EMPTY, true);
+
+    @SuppressWarnings("ReferenceEquality")
+    static boolean unknown(@Nullable Value value) {
+        return value == UNKNOWN;
+    }
+
+    boolean usable(int terminal);
+
+    @Nullable
+    Value item(int terminal, int choice);
+
+    @Nullable
+    Value cell(int end);
+
+    /** What can fire now. */
+    record Actual(Circuit circuit, Ends ends) implements View {
+        @Override
+        public boolean usable(int terminal) {
+            return terminal < circuit.ends && ends.ready(terminal);
+        }
+
+        @Override
+        public @Nullable Value item(int terminal, int choice) {
+            return ends.item(terminal, choice);
+        }
+
+        @Override
+        public @Nullable Value cell(int end) {
+            return ends.cell(end);
+        }
+    }
+
+    /** What could fire if every terminal that cannot serve as a reason did its utmost. */
+    record Possible(Circuit circuit, Ends ends) implements View {
+        boolean known(int terminal) {
+            return terminal < circuit.ends
+                    && ends.certain(terminal)
+                    && (ends.ready(terminal)
+                            || (circuit.kind[terminal] != Kind.CELL
+                                    && !circuit.end(terminal).lossy()));
+        }
+
+        @Override
+        public boolean usable(int terminal) {
+            return !known(terminal) || ends.ready(terminal);
+        }
+
+        @Override
+        public @Nullable Value item(int terminal, int choice) {
+            if (known(terminal)) {
+                return ends.item(terminal, choice);
+            }
+            return choice == 0 ? UNKNOWN : null;
+        }
+
+        @Override
+        public @Nullable Value cell(int end) {
+            return known(end) ? ends.cell(end) : UNKNOWN;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tidelock.automaton;
+
+import com.google.common.primitives.Ints;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Joins fragments at their cut wires, and erases every sync whose two nodes can be made one. */
+final class Wiring {
+    private static final List<String> VALUE = List.of(Expressions.ITEM);
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Atom(
+            Kind kind,
+            int[] inputs,
+            int[] outputs,
+            @Nullable Object behaviour) {}
+
+    private record Half(Cut cut, int node) {}
+
+    final List<End> ends = new ArrayList<>();
+    final List<Cut> openCuts = new ArrayList<>();
+    final List<String> nodeNames = new ArrayList<>();
+    /** In the order of {@link Circuit}, and over nodes that have yet to be {@link #merged}. */
+    final List<Atom> atoms = new ArrayList<>();
+
+    private final int[] parent;
+
+    Wiring(List<Fragment> fragments) {
+        List<Atom> channels = new ArrayList<>();
+        Map<Integer, Half> unmatched = new LinkedHashMap<>();
+        for (Fragment fragment : fragments) {
+            int firstNode = nodeNames.size();
+            int firstEnd = ends.size();
+            nodeNames.addAll(fragment.nodes());
+            ends.addAll(fragment.ends());
+            fragment.ends().forEach(end -> atoms.add(terminal(end, firstNode)));
+            fragment.atoms().forEach(atom -> channels.add(channel(atom, firstNode, firstEnd)));
+            for (Cut cut : fragment.cuts()) {
+                int node = firstNode + cut.node();
+                Half other = unmatched.remove(cut.wire());
+                if (other == null) {
+                    unmatched.put(cut.wire(), new Half(cut, node));
+                } else {
+                    channels.add(cut.outgoing() ? sync(node, other.node()) : sync(other.node(), node));
+                }
+            }
+        }
+        for (Half half : unmatched.values()) {
+            openCuts.add(half.cut());
+            atoms.add(terminal(half.cut().outgoing(), half.node()));
+        }
+        parent = new int[nodeNames.size()];
+        Arrays.setAll(parent, node -> node);
+        addWithoutSyncs(channels);
+    }
+
+    /** The node that stands for this one. */
+    int merged(int node) {
+        while (parent[node] != node) {
+            parent[node] = parent[parent[node]];
+            node = parent[node];
+        }
+        return node;
+    }
+
+    private void addWithoutSyncs(List<Atom> channels) {
+        int[] readers = new int[parent.length];
+        int[] writers = new int[parent.length];
+        for (List<Atom> list : List.of(atoms, channels)) {
+            for (Atom atom : list) {
+                for (int node : atom.inputs()) {
+                    readers[node]++;
+                }
+                for (int node : atom.outputs()) {
+                    writers[node]++;
+                }
+            }
+        }
+        for (Atom atom : channels) {
+            if (atom.kind() == Kind.SYNC) {
+                int from = merged(atom.inputs()[0]);
+                int to = merged(atom.outputs()[0]);
+                if (from != to && (writers[to] == 1 || readers[from] == 1)) {
+                    parent[to] = from;
+                    readers[from] += readers[to] - 1;
+                    writers[from] += writers[to] - 1;
+                    continue;
+                }
+            }
+            atoms.add(atom);
+        }
+    }
+
+    private static Atom sync(int from, int to) {
+        return new Atom(Kind.SYNC, new int[] {from}, new int[] {to}, null);
+    }
+
+    private static Atom terminal(End end, int firstNode) {
+        return end.node() == End.NO_NODE
+                ? new Atom(end.kind() == End.Kind.CELL ? Kind.CELL : Kind.SINK, IntList.NONE, IntList.NONE, null)
+                : terminal(end.kind().sink(), firstNode + end.node());
+    }
+
+    private static Atom terminal(boolean sink, int node) {
+        return sink
+                ? new Atom(Kind.SINK, new int[] {node}, IntList.NONE, null)
+                : new Atom(Kind.SOURCE, IntList.NONE, new int[] {node}, null);
+    }
+
+    private static Atom channel(Fragment.Atom atom, int firstNode, int firstEnd) {
+        int[] in = shifted(atom.inputs(), firstNode);
+        int[] out = shifted(atom.outputs(), firstNode);
+        return switch (atom.primitive()) {
+            case Primitive.Sync _ -> new Atom(Kind.SYNC, in, out, null);
+            case Primitive.SyncDrain _ -> new Atom(Kind.SYNC_DRAIN, in, out, null);
+            case Primitive.AsyncDrain _ -> new Atom(Kind.ASYNC_DRAIN, in, out, null);
+            case Primitive.SyncSpout _ -> new Atom(Kind.SPOUT, in, out, null);
+            case Primitive.Lossy _ -> new Atom(Kind.LOSSY, in, out, null);
+            case Primitive.Router _ -> new Atom(Kind.ROUTER, in, out, null);
+            case Primitive.PriorityMerger _ -> new Atom(Kind.PRIORITY_MERGER, in, out, null);
+            case Primitive.Filter(String text) -> new Atom(Kind.FILTER, in, out, Expressions.compile(text, VALUE));
+            case Primitive.Transformer(String text) ->
+                new Atom(Kind.TRANSFORMER, in, out, Expressions.compile(text, VALUE));
+            case Primitive.Rules rules ->
+                new Atom(
+                        Kind.RULES,
+                        in,
+                        out,
+                        new RuleTable(rules.rules(), in.length, out.length, shifted(atom.cells(), firstEnd)));
+            case Primitive.Fifo _ -> throw new IllegalArgumentException("a fifo is two ends, not an atom");
+        };
+    }
+
+    private static int[] shifted(List<Integer> indexes, int offset) {
+        int[] shifted = Ints.toArray(indexes);
+        Arrays.setAll(shifted, index -> shifted[index] + offset);
+        return shifted;
+    }
+}

@@ -1,0 +1,178 @@
+package dev.tidelock.automaton;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AutomatonTest {
+    static final Primitive SYNC = new Primitive.Sync();
+    static final Primitive LOSSY = new Primitive.Lossy();
+    static final Primitive DRAIN = new Primitive.SyncDrain();
+    static final Primitive ROUTER = new Primitive.Router();
+    static final Primitive PRIORITY = new Primitive.PriorityMerger();
+
+    private static final End DEAD_LETTERS = new End(End.Kind.PUSH, "dead", End.NO_NODE, false, null);
+
+    private final Rig rig = new Rig();
+
+    static Primitive variable() {
+        return new Primitive.Rules(
+                List.of(new Primitive.Cell("cell", null)),
+                List.of(
+                        new Rule(List.of(0), List.of(), List.of(), List.of(new Rule.Assignment(0, new Term.Input(0)))),
+                        new Rule(
+                                List.of(), List.of(new Rule.Assignment(0, new Term.Memory(0))), List.of(), List.of())));
+    }
+
+    @Test
+    void aNodeWaitsForAllItsReaders() {
+        rig.add(SYNC, "a", "b").add(SYNC, "a", "c").add(SYNC, "a", "d").ports("a", "b c d");
+        assertThat(rig.request("a b").fire()).isEqualTo("idle");
+        assertThat(rig.explain("a")).containsExactly("c", "d");
+        assertThat(rig.request("c d").fire()).isEqualTo("a b=a c=a d=a");
+        assertThat(rig.explain("b")).containsExactlyInAnyOrder("a", "c", "d");
+    }
+
+    @Test
+    void writersAreServedLongestWaitingFirst() {
+        rig.add(SYNC, "a", "o").add(SYNC, "b", "o").add(SYNC, "c", "o").ports("a b c", "o");
+        assertThat(rig.request("b c a b").fire()).isEqualTo("idle");
+        for (String writer : List.of("b", "c", "a", "b")) {
+            assertThat(rig.request("o").fire()).isEqualTo(writer + " o=" + writer);
+            assertThat(rig.fire()).isEqualTo("idle");
+        }
+    }
+
+    @Test
+    void routerOutputsAreServedLongestWaitingFirst() {
+        rig.add(ROUTER, "a", "x y z").ports("a", "x y z").request("y z x y");
+        for (String reader : List.of("y", "z", "x", "y")) {
+            assertThat(rig.request("a").fire()).isEqualTo("a " + reader + "=a");
+        }
+        assertThat(rig.request("a").fire()).isEqualTo("idle");
+        assertThat(rig.explain("a")).containsExactly("x", "y", "z");
+        assertThat(rig.request("z").fire()).isEqualTo("a z=a");
+    }
+
+    @Test
+    void lossyLosesOnlyForACertainReason() {
+        rig.add(LOSSY, "a", "b").add(LOSSY, "a", "c").ports("a", "b c");
+        assertThat(rig.request("a b").fire()).isEqualTo("a b=a because c");
+        assertThat(rig.setCertain("c", false).request("a b").fire()).isEqualTo("idle");
+        assertThat(rig.explain("a")).containsExactly("c");
+        assertThat(rig.setCertain("c", true).fire()).isEqualTo("a b=a because c");
+    }
+
+    @Test
+    void aMissingFragmentIsNoReason() {
+        rig.add(LOSSY, "a", "b").cut("b", true, 7).ports("a", "");
+        assertThat(rig.request("a").fire()).isEqualTo("idle");
+        assertThat(rig.explain("a")).containsExactly("shard 7");
+    }
+
+    @Test
+    void lowWaitsWhileHighCanOrMightFlow() {
+        rig.add(PRIORITY, "high low", "o").ports("high low", "o").request("low high o o");
+        assertThat(rig.fire()).isEqualTo("high o=high");
+        assertThat(rig.setCertain("high", false).fire()).isEqualTo("idle");
+        assertThat(rig.setCertain("high", true).fire()).isEqualTo("low o=low because high");
+    }
+
+    @Test
+    void aLoopMakesNoValue() {
+        rig.add(SYNC, "x", "y").add(SYNC, "y", "x").add(SYNC, "x", "b").ports("", "b");
+        assertThat(rig.request("b").fire()).isEqualTo("idle");
+        assertThat(rig.explain("b")).singleElement().asString().contains("wiring");
+    }
+
+    @Test
+    void aBlockedItemHidesNoOtherAndStarvesNobody() {
+        rig.add(new Primitive.Filter("value > 0"), "a", "x").add(DRAIN, "a x", "");
+        rig.add(SYNC, "x", "o").add(SYNC, "b", "o").ports("a b", "o");
+        rig.put("a", "0").put("a", "1").put("b", "2").put("a", "3").request("o o o o");
+        assertThat(List.of(rig.fire(), rig.fire(), rig.fire(), rig.fire()))
+                .containsExactly("a o=1", "b o=2", "a o=3", "idle");
+    }
+
+    @Test
+    void aVariableGivesItsLatestItemAgainAndAgain() {
+        rig.add(variable(), "a", "b").ports("a", "b").request("b b");
+        assertThat(rig.fire()).isEqualTo("idle");
+        assertThat(rig.put("a", "1").fire()).isEqualTo("a cell=1");
+        assertThat(List.of(rig.fire(), rig.fire(), rig.fire())).containsExactly("b=1 cell=1", "b=1 cell=1", "idle");
+    }
+
+    @Test
+    void guardsCompareNumbersAcrossTypes() {
+        Guard isTwo = new Guard.Equal(new Term.Input(0), new Term.Constant(Value.json("[2]")));
+        rig.add(
+                        new Primitive.Rules(
+                                List.of(), List.of(new Rule(List.of(0), List.of(), List.of(isTwo), List.of()))),
+                        "a",
+                        "")
+                .ports("a", "");
+        assertThat(rig.put("a", "[3]").fire()).isEqualTo("idle");
+        assertThat(rig.put("a", "[2.0]").fire()).isEqualTo("a");
+        assertThat(rig.step.choice(0)).isEqualTo(1);
+    }
+
+    @Test
+    void aSpoutTakesTurnsWithAWriter() {
+        rig.add(new Primitive.SyncSpout(), "", "o nowhere").add(SYNC, "a", "o").ports("a", "o");
+        rig.request("a a o o o o");
+        assertThat(List.of(rig.fire(), rig.fire(), rig.fire(), rig.fire())).contains("a o=a", "o=null");
+    }
+
+    @Test
+    void aStepThatNobodyCouldSeeDoesNotSpin() {
+        rig.add(new Primitive.SyncSpout(), "", "x nowhere").add(LOSSY, "x", "o").ports("", "o");
+        assertThat(rig.fire()).isEqualTo("idle");
+        assertThat(rig.request("o").fire()).isEqualTo("o=null");
+    }
+
+    @Test
+    void aFailingExpressionRefusesAPut() {
+        rig.add(LOSSY, "a", "x")
+                .add(new Primitive.Transformer("value.n + 1"), "x", "b")
+                .ports("a", "b");
+        assertThat(rig.put("a", "{}").fire()).isEqualTo("a");
+        assertThat(rig.step.refusal()).contains("value.n + 1").contains("'n'");
+        assertThat(rig.request(0, new Value(ByteString.copyFromUtf8("{\"n\":1}"), true))
+                        .fire())
+                .isEqualTo("a");
+        assertThat(rig.step.refusal()).contains("opaque");
+        assertThat(rig.request("b").put("a", "{\"n\":1}").fire()).isEqualTo("a b=2");
+        assertThat(rig.step.refusal()).isNull();
+    }
+
+    @Test
+    void aFailingExpressionMovesAnAcknowledgedItemToTheDeadLetters() {
+        rig.add(new Primitive.Filter("value.n > 1"), "a", "x").add(DRAIN, "a x", "");
+        rig.ends(End.Kind.POP, "a").addEnd(DEAD_LETTERS);
+        assertThat(rig.put("a", "7").fire()).isEqualTo("idle");
+        assertThat(rig.request("dead").fire()).isEqualTo("a dead=7");
+    }
+
+    @Test
+    void aFailingExpressionEmptiesACell() {
+        rig.add(variable(), "a", "x").add(new Primitive.Filter("value.n > 1"), "x", "b");
+        rig.ports("a", "b").addEnd(DEAD_LETTERS).request("dead");
+        assertThat(rig.put("a", "7").fire()).isEqualTo("a cell=7");
+        assertThat(rig.fire()).isEqualTo("cell=null dead=7");
+    }
+
+    @Test
+    void anExpressionOnAShutBranchCondemnsNothing() {
+        rig.add(ROUTER, "a", "x y").add(new Primitive.Filter("value.n > 1"), "x", "b");
+        rig.add(PRIORITY, "t u", "v").add(DRAIN, "x v", "").ports("a t", "b y");
+        assertThat(rig.request("b y").put("a", "7").fire()).isEqualTo("a y=7");
+    }
+}
