@@ -1,0 +1,111 @@
+package dev.tidelock.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.engine.Problem;
+import dev.tidelock.server.Http.Answer;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** An HTTP request at a server that does not lead its port. */
+class ForwardingTest {
+    private static final String PUT = "{'port': 'orders/in', 'client': 'c', 'seq': 1, 'value': 7}";
+
+    private final StubMember entry = StubMember.start("entry");
+    private final StubMember leader = StubMember.start("leader");
+    private final StubMember successor = StubMember.start("successor");
+    private final Http http = new Http(URI.create(entry.self().http()));
+
+    ForwardingTest() throws IOException {
+        entry.follow(leader);
+    }
+
+    @AfterEach
+    void stop() {
+        List.of(entry, leader, successor).forEach(StubMember::stopServer);
+    }
+
+    @Test
+    void itFollowsALeaderThatStepsDown() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+        entry.follow(successor);
+        leader.follow(successor);
+        completeAtSuccessor(answer);
+    }
+
+    @Test
+    void itLeavesALeaderThatHasFallenSilent() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+        entry.follow(successor);
+        completeAtSuccessor(answer);
+        assertThat(leader.shard.next()).isEqualTo("close");
+    }
+
+    @Test
+    void itWaitsOutAnElection() throws Exception {
+        entry.follow(null);
+        CompletableFuture<Answer> answer = http.postLater("put", PUT);
+        assertThat(http.post("put", PUT.replace("}", ", 'timeoutMs': 0}")).field("reason"))
+                .contains("no leader");
+        entry.follow(successor);
+        completeAtSuccessor(answer);
+    }
+
+    @Test
+    void aSilentLeaderMeansUnknownAndTheRequestIsWithdrawn() throws Exception {
+        Answer answer = http.post("put", PUT.replace("}", ", 'timeoutMs': 50}"));
+        assertThat(answer.status()).isEqualTo(503);
+        assertThat(answer.field("outcome")).isEqualTo("unknown");
+        expectPut(leader);
+        assertThat(leader.shard.next()).isEqualTo("close");
+    }
+
+    @Test
+    void aClosedConnectionWithdrawsTheRequestAtTheLeader() throws Exception {
+        try (var _ = http.write(Http.rawPost("put", PUT))) {
+            expectPut(leader);
+        }
+        assertThat(leader.shard.next()).isEqualTo("close");
+    }
+
+    @Test
+    void anOverloadedShardRefusesQuickly() {
+        leader.shard.fill();
+        assertThat(http.post("put", PUT).status()).isEqualTo(429);
+    }
+
+    @Test
+    void aRejectionAfterATryThatMayHaveFiredIsUnknown() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+        successor.shard.fill();
+        entry.follow(successor);
+        assertThat(answer.join().field("outcome")).isEqualTo("unknown");
+    }
+
+    @Test
+    void aSupersededRequestIsUnknownAndNotRefused() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+        leader.shard.answer(caller -> caller.failed(Problem.SUPERSEDED, "the client resumed elsewhere"));
+        assertThat(answer.join().status()).isEqualTo(503);
+    }
+
+    private CompletableFuture<Answer> putAtLeader() throws InterruptedException {
+        CompletableFuture<Answer> answer = http.postLater("put", PUT);
+        expectPut(leader);
+        return answer;
+    }
+
+    private void completeAtSuccessor(CompletableFuture<Answer> answer) throws InterruptedException {
+        expectPut(successor);
+        successor.shard.answer(caller -> caller.completed(1, 0xf00d, false, null));
+        assertThat(answer.join()).isEqualTo(new Answer(200, "{\"outcome\":\"completed\",\"step\":\"f00d\"}"));
+    }
+
+    private static void expectPut(StubMember member) throws InterruptedException {
+        assertThat(List.of(member.shard.next(), member.shard.next())).containsExactly("open orders/in c", "put 1 7");
+    }
+}

@@ -1,0 +1,232 @@
+package dev.tidelock.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.client.proto.Completed;
+import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a gRPC stream does between the client and a shard. */
+class PortStreamTest {
+    private static final Value LARGEST = Value.json('"' + "x".repeat(Limits.VALUE_BYTES - 2) + '"');
+
+    private final StubMember member = StubMember.start("s1");
+    private final StubShard shard = member.shard;
+
+    PortStreamTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        member.stopServer();
+    }
+
+    @Test
+    void theAnswersOfOneCommitShareAResponseInRuns() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            shard.answer(caller -> {
+                caller.completed(1, 11, false, null);
+                caller.completed(2, 12, false, null);
+                caller.completed(3, 13, true, null);
+                caller.refused(4, "timeout");
+                caller.completed(5, 15, true, null);
+                caller.doneSaved(1);
+            });
+            Response response = stream.next();
+            assertThat(response.getCompletedList())
+                    .extracting(Completed::getStepsList)
+                    .containsExactly(List.of(11L, 12L), List.of(13L), List.of(15L));
+            assertThat(response.getNotCompleted(0).getRefused()).isEqualTo("timeout");
+            assertThat(response.getDoneSaved()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void largeAnswersAreSplitToFitADefaultClient() throws Exception {
+        try (RawStream stream = open("orders/out")) {
+            answerWithLargest(5);
+            for (int seq = 1; seq <= 5; seq++) {
+                Completed run = stream.next().getCompleted(0);
+                assertThat(run.getFirstSeq()).isEqualTo(seq);
+                assertThat(run.getValuesList()).containsExactly(LARGEST.bytes());
+            }
+        }
+    }
+
+    @Test
+    void aBadValueRejectsOnlyItsOwnPut() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            stream.send(RawStream.puts(1, "1", "{oops", LARGEST + " ", "4"));
+            assertThat(stream.next().getNotCompletedList())
+                    .extracting(NotCompleted::getRejected)
+                    .extracting(Error::getCode)
+                    .containsExactly(Error.Code.BAD_REQUEST, Error.Code.TOO_LARGE);
+            assertThat(List.of(shard.next(), shard.next())).containsExactly("put 1 1", "put 4 4");
+        }
+    }
+
+    @Test
+    void requestsPastALimitEndTheStreamAndNeverReachTheShard() throws Exception {
+        String large = LARGEST.toString();
+        assertEnds(RawStream.takes(1, -1), Error.Code.TOO_LARGE);
+        assertEnds(RawStream.takes(0, 1), Error.Code.BAD_REQUEST);
+        assertEnds(RawStream.takes(Long.MAX_VALUE, 2), Error.Code.BAD_REQUEST);
+        assertEnds(Request.newBuilder().setDone(-1), Error.Code.BAD_REQUEST);
+        assertEnds(RawStream.puts(1, large, large, large, large, large), Error.Code.TOO_LARGE);
+    }
+
+    @Test
+    void badNamesAreTurnedDown() throws Exception {
+        assertThat(firstResponse("orders", "c").getError().getMessage()).contains("CONNECTOR/PORT");
+        assertThat(firstResponse("orders/in", "").getError().getMessage()).contains("no client");
+        assertThat(firstResponse("orders/in", "c".repeat(257)).getError().getMessage())
+                .contains("256");
+        assertThat(firstResponse("orders/in", "a\nb").getError().getMessage()).contains("control character");
+    }
+
+    @Test
+    void aPingIsAnsweredWhileTheEngineIsBusy() throws Exception {
+        var busy = new Semaphore(0);
+        try (RawStream stream = open("orders/in")) {
+            shard.submit(0, _ -> busy.acquireUninterruptibly());
+            stream.send(Request.newBuilder().setPing(true));
+            assertThat(stream.nextOfAnyKind()).isEqualTo(Response.getDefaultInstance());
+        } finally {
+            busy.release();
+        }
+    }
+
+    @Test
+    void aSavedDoneGetsItsOwnResponseOnlyForAPing() throws Exception {
+        try (RawStream stream = open("orders/out")) {
+            for (long done : new long[] {3, 4}) {
+                stream.send(Request.newBuilder().setDone(done));
+                assertThat(shard.next()).isEqualTo("done " + done);
+                shard.answer(caller -> caller.doneSaved(done));
+            }
+            stream.send(Request.newBuilder().setPing(true));
+            assertThat(stream.next().getDoneSaved()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void theEndOfTheTermRedirectsAndSoDoesAFollower() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            shard.endTerm();
+            Response last = stream.next();
+            assertThat(last.getRedirect().getLeader()).isEmpty();
+            assertThat(last.getRedirect().getFallbacksList()).contains("other:7400");
+        }
+        assertThat(firstResponse("orders/in", "c").hasRedirect()).isTrue();
+    }
+
+    @Test
+    void aPortThatTheShardLacksIsGoneOnlyIfTheCatalogSaysSo() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            shard.answer(caller -> caller.failed(Problem.NO_SUCH_PORT, "frozen"));
+            assertThat(stream.next().getRedirect().getLeader())
+                    .isEqualTo(member.self().address());
+        }
+        try (RawStream stream = open("orders/in")) {
+            member.catalog.remove("in");
+            shard.answer(caller -> caller.failed(Problem.NO_SUCH_PORT, "frozen"));
+            assertThat(stream.next().getError().getCode()).isEqualTo(Error.Code.NO_SUCH_PORT);
+        }
+    }
+
+    @Test
+    void aServerThatIsBehindNeverDeniesANewPort() throws Exception {
+        member.catalog.put("returns", Operation.PUT);
+        member.catalogAnswers = false;
+        assertThat(firstResponse("orders/returns", "c").hasRedirect()).isTrue();
+        member.catalogAnswers = true;
+        open("orders/returns").close();
+        assertThat(firstResponse("orders/retruns", "c").getError().getMessage()).endsWith("did you mean 'returns'?");
+    }
+
+    @Test
+    void aClosedStreamWithdrawsItsOperations() throws Exception {
+        open("orders/out").close();
+        assertThat(shard.next()).isEqualTo("close");
+    }
+
+    @Test
+    void aFullShardHoldsTheClientBackAndStillShowsLife() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            shard.fill();
+            stream.send(RawStream.puts(1, "1"));
+            assertThat(shard.next()).isEqualTo("put 1 1");
+            for (int seq = 2; seq <= 4; seq++) {
+                stream.send(RawStream.puts(seq, LARGEST.toString()));
+            }
+            for (int heartbeats = 0; heartbeats < 3; heartbeats++) {
+                assertThat(stream.nextOfAnyKind()).isEqualTo(Response.getDefaultInstance());
+            }
+            assertThat(shard.heard).isEmpty();
+            assertThat(stream.isWritable()).isFalse();
+
+            shard.makeRoom();
+            for (int seq = 2; seq <= 4; seq++) {
+                assertThat(shard.next()).startsWith("put " + seq);
+            }
+        }
+    }
+
+    @Test
+    void aClientThatDoesNotReadIsNotReadEither() throws Exception {
+        try (RawStream stream = open("orders/out")) {
+            answerWithLargest(6);
+            stream.next();
+            stream.send(RawStream.takes(7, 1));
+            stream.send(RawStream.takes(8, 1));
+            assertThat(shard.next()).isEqualTo("take 7");
+            assertThat(shard.heard.poll(300, TimeUnit.MILLISECONDS)).isNull();
+
+            for (int i = 0; i < 5; i++) {
+                stream.next();
+            }
+            assertThat(shard.next()).isEqualTo("take 8");
+        }
+    }
+
+    private void answerWithLargest(int takes) {
+        shard.answer(caller -> {
+            for (int seq = 1; seq <= takes; seq++) {
+                caller.completed(seq, seq, false, LARGEST);
+            }
+        });
+    }
+
+    private void assertEnds(Request.Builder request, Error.Code code) throws InterruptedException {
+        try (RawStream stream = open("orders/out")) {
+            stream.send(request);
+            assertThat(stream.next().getError().getCode()).isEqualTo(code);
+            assertThat(shard.next()).isEqualTo("close");
+        }
+    }
+
+    private Response firstResponse(String port, String client) throws InterruptedException {
+        try (var stream = new RawStream(member.self().address(), port, client)) {
+            return stream.next();
+        }
+    }
+
+    private RawStream open(String port) throws InterruptedException {
+        var stream = new RawStream(member.self().address(), port, "c");
+        assertThat(shard.next()).isEqualTo("open " + port + " c");
+        shard.answer(caller -> caller.opened(Operation.PUT, 1, 0));
+        assertThat(stream.next().getOpened().getFallbacksList()).containsExactly("other:7400");
+        return stream;
+    }
+}

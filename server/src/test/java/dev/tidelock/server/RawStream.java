@@ -1,0 +1,84 @@
+package dev.tidelock.server;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Takes;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.NettyChannelBuilder;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A {@code Ports.Session} stream with no client library in between. It reads only when asked. */
+final class RawStream implements AutoCloseable {
+    private final ManagedChannel channel;
+    private final ClientCall<Request, Response> call;
+    private final BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
+
+    RawStream(String address, String port, String client) {
+        channel = NettyChannelBuilder.forTarget("dns:///" + address)
+                .usePlaintext()
+                .flowControlWindow(1 << 20)
+                .build();
+        call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onMessage(Response response) {
+                        responses.add(response);
+                    }
+                },
+                new Metadata());
+        send(Request.newBuilder().setOpen(Open.newBuilder().setPort(port).setClient(client)));
+    }
+
+    static Request.Builder puts(long firstSeq, String... values) {
+        return Request.newBuilder()
+                .addPuts(Puts.newBuilder()
+                        .setFirstSeq(firstSeq)
+                        .addAllValues(
+                                Stream.of(values).map(ByteString::copyFromUtf8).toList()));
+    }
+
+    static Request.Builder takes(long firstSeq, int count) {
+        return Request.newBuilder()
+                .addTakes(Takes.newBuilder().setFirstSeq(firstSeq).setCount(count));
+    }
+
+    void send(Request.Builder request) {
+        call.sendMessage(request.build());
+    }
+
+    boolean isWritable() {
+        return call.isReady();
+    }
+
+    /** The next response, even an empty one. */
+    Response nextOfAnyKind() throws InterruptedException {
+        call.request(1);
+        return Objects.requireNonNull(responses.poll(20, TimeUnit.SECONDS), "no response came");
+    }
+
+    /** The next response that says something. */
+    Response next() throws InterruptedException {
+        Response response = nextOfAnyKind();
+        while (response.equals(Response.getDefaultInstance())) {
+            response = nextOfAnyKind();
+        }
+        return response;
+    }
+
+    @Override
+    public void close() {
+        channel.shutdownNow();
+    }
+}

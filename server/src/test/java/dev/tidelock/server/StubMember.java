@@ -1,0 +1,143 @@
+package dev.tidelock.server;
+
+import com.google.common.reflect.Reflection;
+import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.Directory;
+import dev.tidelock.cluster.Health;
+import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.Member;
+import dev.tidelock.cluster.Reading;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.Service;
+import dev.tidelock.model.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Real servers' doors in front of a cluster that a test controls, for states that a real one passes too quickly. */
+final class StubMember implements Member, Directory {
+    static final int SHARD = 1;
+
+    /** The ports of the connector {@code orders}, as this server knows them. */
+    final Map<String, Operation> known = new ConcurrentHashMap<>(Map.of("in", Operation.PUT, "out", Operation.TAKE));
+    /** The same in the catalog. */
+    final Map<String, Operation> catalog = new ConcurrentHashMap<>(known);
+
+    final StubShard shard = new StubShard();
+    volatile boolean catalogAnswers = true;
+    volatile @Nullable StubMember believedLeader = this;
+
+    private final Server self;
+    private final CompletableFuture<Service.Handler> handler = new CompletableFuture<>();
+    private final CompletableFuture<TidelockServer> server = new CompletableFuture<>();
+
+    private StubMember(ServerConfig config) {
+        self = new Server(config.id(), "a", config.id(), config.advertised(config.listen()), config.httpUrl(), "");
+    }
+
+    static StubMember start(String id) throws IOException {
+        List<String> free = FreeAddresses.onLoopback(2);
+        ServerConfig config = ServerConfig.builder(id, Path.of("unused"))
+                .listen(free.get(0))
+                .http(free.get(1))
+                .build();
+        var member = new StubMember(config);
+        member.server.complete(TidelockServer.start(config, _ -> member));
+        return member;
+    }
+
+    void stopServer() {
+        server.join().close();
+    }
+
+    void follow(@Nullable StubMember leader) {
+        believedLeader = leader;
+        shard.endTerm();
+    }
+
+    @Override
+    public Server self() {
+        return self;
+    }
+
+    @Override
+    public Directory directory() {
+        return this;
+    }
+
+    @Override
+    public @Nullable Leadership leadership(int id) {
+        return shard.leads() ? shard : null;
+    }
+
+    @Override
+    public Service service(String name, Service.Handler answers) {
+        handler.complete(answers);
+        return (_, request, _) ->
+                Objects.requireNonNull(believedLeader).handler.join().handle(self.id(), request);
+    }
+
+    @Override
+    public ClusterAdmin admin() {
+        return Reflection.newProxy(ClusterAdmin.class, (_, _, _) -> {
+            throw new UnsupportedOperationException();
+        });
+    }
+
+    @Override
+    public Health health() {
+        return new Health(catalogAnswers, "");
+    }
+
+    @Override
+    public List<Reading> readings() {
+        return List.of();
+    }
+
+    @Override
+    public CompletableFuture<String> stopped() {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public @Nullable Route port(String connector, String port) {
+        Operation operation = connector.equals("orders") ? known.get(port) : null;
+        return operation == null ? null : new Route(SHARD, operation);
+    }
+
+    @Override
+    public List<String> ports(String connector) {
+        return connector.equals("orders") ? List.copyOf(known.keySet()) : List.of();
+    }
+
+    @Override
+    public @Nullable Server leader(int id) {
+        StubMember leader = believedLeader;
+        return leader == null ? null : leader.self;
+    }
+
+    @Override
+    public List<Server> copies(int id) {
+        return List.of(self, new Server("other", "b", "other", "other:7400", "", ""));
+    }
+
+    @Override
+    public void doubt(int id) {}
+
+    @Override
+    public CompletableFuture<Void> refresh() {
+        if (catalogAnswers) {
+            known.putAll(catalog);
+            known.keySet().retainAll(catalog.keySet());
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tidelock.server;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.Leadership;
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A shard's leader that records what reaches it, and answers only what a test tells it to. */
+final class StubShard implements Leadership, Engine {
+    final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+
+    private final ExecutorService thread =
+            Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    private final List<Runnable> afterBatch = new ArrayList<>();
+    private final List<Caller> callers = new ArrayList<>();
+    private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+    private volatile CompletableFuture<Boolean> room = CompletableFuture.completedFuture(true);
+
+    /** Waits for the next thing that the engine is asked to do. */
+    String next() throws InterruptedException {
+        return Objects.requireNonNull(heard.poll(20, TimeUnit.SECONDS), "nothing reached the shard");
+    }
+
+    /** Speaks to the newest session, in one batch of callbacks. */
+    void answer(Consumer<Caller> answers) {
+        submit(0, _ -> answers.accept(callers.getLast()));
+    }
+
+    void fill() {
+        room = new CompletableFuture<>();
+    }
+
+    void makeRoom() {
+        room.complete(true);
+    }
+
+    void endTerm() {
+        end.complete(true);
+    }
+
+    boolean leads() {
+        return !end.isDone();
+    }
+
+    @Override
+    public int shard() {
+        return StubMember.SHARD;
+    }
+
+    @Override
+    public boolean submit(int bytes, Consumer<Engine> task) {
+        thread.execute(() -> {
+            if (leads()) {
+                task.accept(this);
+                while (!afterBatch.isEmpty()) {
+                    afterBatch.removeFirst().run();
+                }
+            }
+        });
+        return leads();
+    }
+
+    @Override
+    public boolean full() {
+        return !room.isDone();
+    }
+
+    @Override
+    public void whenRoom(Runnable action) {
+        var _ = room.thenRun(action);
+    }
+
+    @Override
+    public void afterBatch(Runnable action) {
+        afterBatch.add(action);
+    }
+
+    @Override
+    public Runnable onEnd(Runnable action) {
+        CompletableFuture<Void> waiting = end.thenRunAsync(action, thread);
+        return () -> waiting.cancel(false);
+    }
+
+    @Override
+    public Session open(String connector, String port, String client, boolean resume, Caller caller) {
+        callers.add(caller);
+        heard.add("open " + connector + "/" + port + " " + client);
+        return new Session() {
+            @Override
+            public void put(long seq, Value value, long timeoutNanos) {
+                heard.add("put " + seq + " " + value);
+            }
+
+            @Override
+            public void take(long seq, long timeoutNanos) {
+                heard.add("take " + seq);
+            }
+
+            @Override
+            public void done(long seq) {
+                heard.add("done " + seq);
+            }
+
+            @Override
+            public void cancel() {
+                heard.add("cancel");
+            }
+
+            @Override
+            public void forget() {
+                heard.add("forget");
+            }
+
+            @Override
+            public void close() {
+                heard.add("close");
+            }
+        };
+    }
+
+    @Override
+    public void receive(ByteString frame) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Turn turn(long nowNanos) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long nextTurnNanos() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Admin admin() {
+        throw new UnsupportedOperationException();
+    }
+}
