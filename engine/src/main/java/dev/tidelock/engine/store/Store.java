@@ -46,18 +46,18 @@ public final class Store {
     }
 
     public void apply(Effect effect) {
-        if (effect instanceof Effect.Select select) {
-            selected = part(select.deployment());
-        } else if (effect instanceof Effect.ReserveSteps reserve) {
-            stepLimit = reserve.limit();
-        } else if (effect instanceof Effect.Install install) {
-            selected = new PartStore(install);
-            parts.put(install.part().deployment(), selected);
-        } else if (effect instanceof Effect.Remove) {
-            parts.remove(requireNonNull(selected).part().deployment());
-            selected = null;
-        } else {
-            requireNonNull(selected).apply(effect);
+        switch (effect) {
+            case Effect.Select select -> selected = part(select.deployment());
+            case Effect.ReserveSteps reserve -> stepLimit = reserve.limit();
+            case Effect.Install install -> {
+                selected = new PartStore(install);
+                parts.put(install.part().deployment(), selected);
+            }
+            case Effect.Remove _ -> {
+                parts.remove(requireNonNull(selected).part().deployment());
+                selected = null;
+            }
+            default -> requireNonNull(selected).apply(effect);
         }
     }
 
