@@ -1,13 +1,12 @@
 package dev.tidelock.cli;
 
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
+import dev.tidelock.cli.command.RootCommand;
 
-@Command(name = "tidelock", mixinStandardHelpOptions = true)
+/** What bin/tidelock starts. */
 public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Main()).execute(arguments));
+        System.exit(RootCommand.run(arguments));
     }
 }

@@ -41,6 +41,8 @@ public final class FaultProxy implements AutoCloseable {
     private static final AdaptiveRecvByteBufAllocator READ_SIZES =
             new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, 256 << 10);
 
+    private static final int REQUEST_BYTES_MAX = 1024;
+
     private final Supplier<Network> source;
     private final Set<Tunnel> tunnels = ConcurrentHashMap.newKeySet();
     private final EventLoopGroup loops;
@@ -62,7 +64,8 @@ public final class FaultProxy implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         Tunnel tunnel = new Tunnel(FaultProxy.this, channel);
                         tunnels.add(tunnel);
-                        channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(0), tunnel);
+                        channel.pipeline()
+                                .addLast(new HttpServerCodec(), new HttpObjectAggregator(REQUEST_BYTES_MAX), tunnel);
                     }
                 })
                 .bind(InetAddress.getLoopbackAddress(), port)

@@ -1,0 +1,41 @@
+package dev.tidelock.cli.command;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonRawValue;
+import dev.tidelock.client.Outcome;
+import dev.tidelock.client.Payload;
+import dev.tidelock.client.PortSession;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** One operation's outcome as {@code --json} shows it: the fields of the HTTP answer, and whose operation it was. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record Answer(
+        String outcome,
+        @Nullable String step,
+        @JsonRawValue @Nullable String value,
+        @Nullable String reason,
+        String client,
+        long seq,
+        @Nullable String repeat) {
+    static Answer completed(PortSession session, Outcome.Completed outcome) {
+        String value = outcome.value() == null ? null : oneLine(outcome.item());
+        return new Answer("completed", outcome.stepId(), value, null, session.client(), outcome.seq(), null);
+    }
+
+    static Answer refused(PortSession session, long seq, String reason) {
+        return new Answer("refused", null, null, reason, session.client(), seq, null);
+    }
+
+    static Answer unknown(PortSession session, long seq, String reason, String repeat) {
+        return new Answer("unknown", null, null, reason, session.client(), seq, repeat);
+    }
+
+    /** In JSON a line break can only be white space, so replacing it changes no value. */
+    static String oneLine(Payload item) {
+        return item.opaque()
+                ? "{\"base64\":\""
+                        + Base64.getEncoder().encodeToString(item.bytes().toByteArray()) + "\"}"
+                : item.text().replace('\n', ' ').replace('\r', ' ');
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tidelock.cli.command;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cli.Failure;
+import dev.tidelock.client.ClusterOptions;
+import dev.tidelock.client.Tidelock;
+import dev.tidelock.model.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a command finds the cluster. A token comes only from the environment, since arguments are public. */
+final class ClusterOption {
+    static final String DEFAULT = ClusterOptions.DEFAULT_ADDRESS;
+
+    private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(5);
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "HOST:PORT[,...]",
+            description = "Some of the servers. Default: TIDELOCK_CLUSTER, then " + DEFAULT
+                    + ". A cluster with TLS also needs TIDELOCK_CA and TIDELOCK_TOKEN.")
+    @Nullable
+    String addresses;
+
+    @Option(
+            names = "--connect-timeout",
+            paramLabel = "TIME",
+            description = "How long to look for a server that answers. Default: 5s")
+    @Nullable
+    Duration patience;
+
+    /** {@code longerPatience} replaces the default connect timeout if it is longer. */
+    ClusterOptions options(Duration longerPatience) {
+        Map<String, String> environment = new HashMap<>(System.getenv());
+        if (addresses != null) {
+            environment.put("TIDELOCK_CLUSTER", addresses);
+        }
+        ClusterOptions options;
+        try {
+            options = ClusterOptions.fromEnvironment(environment);
+        } catch (IllegalArgumentException e) {
+            throw Failure.badInput((addresses == null ? "TIDELOCK_CLUSTER: " : "--cluster: ") + e.getMessage());
+        }
+        Path authority = options.authority();
+        if (authority != null && !Files.isReadable(authority)) {
+            throw Failure.badInput("TIDELOCK_CA: cannot read " + authority);
+        }
+        return options.withConnectTimeout(Objects.requireNonNullElse(
+                patience, longerPatience.compareTo(DEFAULT_PATIENCE) > 0 ? longerPatience : DEFAULT_PATIENCE));
+    }
+
+    Tidelock connect() {
+        return Tidelock.connect(options(Duration.ZERO));
+    }
+
+    <T> T call(String method, Object request, Class<T> replyType) {
+        return Json.read(ByteString.copyFromUtf8(call(method, request)), replyType);
+    }
+
+    String call(String method, Object request) {
+        try (Tidelock cluster = connect()) {
+            return cluster.admin().call(method, Json.write(request).toStringUtf8());
+        }
+    }
+
+    /** A command line that reaches the same cluster, ready to paste into a shell. */
+    String commandLine(List<String> words) {
+        List<String> all = new ArrayList<>(List.of("tidelock"));
+        all.addAll(words);
+        if (addresses != null) {
+            all.addAll(List.of("--cluster", addresses));
+        }
+        return String.join(" ", all.stream().map(Shell::quote).toList());
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cli.Failure;
+import dev.tidelock.client.PortReader;
+import dev.tidelock.client.PortSession;
+import dev.tidelock.client.SessionOptions;
+import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "collect",
+        header = {
+            "Recover the kept items of a client that is gone for good, and erase it.",
+            "",
+            "  tidelock inspect queue                              lists the clients",
+            "  tidelock collect queue/out --client billing-3 > recovered.jsonl",
+            "  tidelock put queue/in < recovered.jsonl"
+        },
+        description = "Prints, one a line, the items that the client took but did not say `done` for; it may have"
+                + " handled some of them. At an input there are no items, only outcomes to erase. Never use an erased"
+                + " name again: the cluster no longer recognises its repeats.")
+final class CollectCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "CONNECTOR/PORT", description = "The port.")
+    String port;
+
+    @Option(names = "--client", required = true, paramLabel = "NAME", description = "The client that is gone.")
+    String client;
+
+    @Option(names = "--keep", description = "Only print the items, and change nothing.")
+    boolean keep;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        OperationOptions options = new OperationOptions();
+        options.client = client;
+        options.cluster = cluster;
+        options.output = output;
+        try (Tidelock connection = cluster.connect()) {
+            SessionOptions named = options.session(false);
+            PortSession found = open(connection, keep ? named.keepingOutcomes() : named);
+            found.close();
+            if (found.nextSeqAtOpen() == 1) {
+                throw Failure.badInput(port + " knows no client '" + client + "'. `tidelock inspect` lists them.");
+            }
+            long kept = found.nextSeqAtOpen() - found.doneAtOpen() - 1;
+            long items = 0;
+            if (found instanceof PortReader && kept > 0) {
+                SessionOptions reading = named.startingAt(found.doneAtOpen() + 1);
+                PortReader reader = connection.reader(port, keep ? reading.keepingOutcomes() : reading);
+                try (Events events = new Events(connection, reader)) {
+                    TakeStream stream = new TakeStream(reader, events, options, kept, true);
+                    int exitCode = stream.run();
+                    if (exitCode != 0) {
+                        return exitCode;
+                    }
+                    items = stream.written();
+                }
+            }
+            if (!keep) {
+                erase(session -> open(connection, session), found.nextSeqAtOpen());
+            }
+            Output.note("%s had %s, with %s.%s"
+                    .formatted(
+                            client,
+                            Output.count(kept, "kept outcome"),
+                            Output.count(items, "item"),
+                            keep ? "" : " It is erased."));
+            return 0;
+        }
+    }
+
+    private void erase(Function<SessionOptions, PortSession> open, long nextSeq) {
+        try (PortSession before = open.apply(SessionOptions.named(client))) {
+            if (before.nextSeqAtOpen() != nextSeq) {
+                throw Failure.refused(client + " is still at work on " + port + ", so it was not erased");
+            }
+        }
+        open.apply(SessionOptions.throwaway(client).startingAt(nextSeq)).close();
+        // Closing gives up silently if the cluster does not answer.
+        try (PortSession after = open.apply(SessionOptions.named(client))) {
+            if (after.nextSeqAtOpen() != 1) {
+                throw Failure.unknown(client + " has no items left, but could not be erased. Run this again.");
+            }
+        }
+    }
+
+    private PortSession open(Tidelock connection, SessionOptions session) {
+        try {
+            return connection.reader(port, session);
+        } catch (TidelockException e) {
+            if (e.code() != TidelockException.Code.WRONG_DIRECTION) {
+                throw e;
+            }
+            return connection.writer(port, session);
+        }
+    }
+}

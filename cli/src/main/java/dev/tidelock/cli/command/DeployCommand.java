@@ -1,0 +1,84 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cli.Failure;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.PlacementRule;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "deploy",
+        header = {
+            "Run a connector on the cluster, or change one that runs.",
+            "",
+            "  tidelock deploy examples/queue.treo",
+            "  tidelock deploy examples/hard/funnel.treo --param n=40 --name intake --placement rules.yaml"
+        },
+        description = "Returns when the ports are ready. The same deploy twice changes nothing. For a change, it shows"
+                + " the difference and asks first; a change that would drop an acknowledged item is refused.")
+final class DeployCommand implements Callable<Integer> {
+    @Mixin
+    ConnectorSource source;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "The connector's name. Default: the file's.")
+    @Nullable
+    String givenName;
+
+    @Option(names = "--force", description = "Deploy even with a proven deadlock.")
+    boolean force;
+
+    @Mixin
+    Consent consent;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        String name = Objects.requireNonNullElse(givenName, source.name());
+        Connector connector = source.compile();
+        List<PlacementRule> rules = source.rules(connector, this::sites);
+        Deploy.Reply preview = deploy(new Deploy(name, connector, rules, force, false));
+        if (preview.applied()) {
+            return report(preview, preview.changed() ? "Deployed " + name : name + " is unchanged");
+        }
+        Output.note(name + " is running. This deploy would change it:");
+        preview.difference().forEach(line -> Output.note("  " + line));
+        if (!consent.ask("Apply the change?")) {
+            output.report(preview, () -> {});
+            throw Failure.refused(name + " was not changed. --yes applies the change without asking.");
+        }
+        return report(deploy(new Deploy(name, connector, rules, force, true)), "Changed " + name);
+    }
+
+    private Set<String> sites() {
+        return cluster.call("status", new Status(null), Status.Reply.class).servers().stream()
+                .map(Status.ServerStatus::site)
+                .collect(Collectors.toSet());
+    }
+
+    private Deploy.Reply deploy(Deploy request) {
+        try (var _ = Slow.saying("Deploying " + request.name())) {
+            return cluster.call("deploy", request, Deploy.Reply.class);
+        }
+    }
+
+    private int report(Deploy.Reply reply, String lead) {
+        output.report(
+                reply, () -> Shape.print(lead, reply.channels(), reply.regions(), reply.fragments(), reply.ports()));
+        return 0;
+    }
+}

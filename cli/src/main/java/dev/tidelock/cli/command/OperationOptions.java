@@ -1,0 +1,84 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cli.Failure;
+import dev.tidelock.client.PortSession;
+import dev.tidelock.client.SessionOptions;
+import dev.tidelock.client.Tidelock;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What {@code put} and {@code take} share: who operates, with which number, and for how long. */
+final class OperationOptions {
+    @Option(names = "--timeout", paramLabel = "TIME", description = "Give up after this long. Default: never.")
+    @Nullable
+    Duration timeout;
+
+    @Option(
+            names = "--client",
+            paramLabel = "NAME",
+            description = "A durable name, which goes on where it left off. Default: a new one, erased afterwards.")
+    @Nullable
+    String client;
+
+    @Option(
+            names = "--seq",
+            paramLabel = "N",
+            description = "With --client: the operation's number. The same number again gets the same outcome.")
+    @Nullable
+    Long seq;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    Tidelock connect() {
+        return Tidelock.connect(cluster.options(Objects.requireNonNullElse(timeout, Duration.ZERO)));
+    }
+
+    /** A single numbered operation stays repeatable. A stream cannot, since the cluster keeps only so many outcomes. */
+    SessionOptions session(boolean single) {
+        if (client == null && seq != null) {
+            throw Failure.badInput("--seq numbers the operations of one client, so it needs --client");
+        }
+        try {
+            if (client == null) {
+                return SessionOptions.throwaway("cli-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+            }
+            SessionOptions named = SessionOptions.named(client);
+            return seq == null ? named : single ? named.startingAt(seq).keepingOutcomes() : named.startingAt(seq);
+        } catch (IllegalArgumentException e) {
+            throw Failure.badInput(String.valueOf(e.getMessage()));
+        }
+    }
+
+    int reportRefused(String operation, PortSession session, Events.Refused refused) {
+        output.report(Answer.refused(session, refused.seq(), refused.reason()), () -> {});
+        Output.note("refused (%s): the %s on %s did not happen and never will."
+                .formatted(refused.reason(), operation, session.port()));
+        return Failure.REFUSED;
+    }
+
+    int reportUnknown(String operation, PortSession session, Events.Unknown unknown, String repeat) {
+        output.report(Answer.unknown(session, unknown.seq(), unknown.reason(), repeat), () -> {});
+        Output.note("unknown: the %s on %s may or may not have happened (%s)."
+                .formatted(operation, session.port(), unknown.reason()));
+        Output.note("  Repeating it is safe: " + repeat);
+        return Failure.UNKNOWN;
+    }
+
+    /** The command that repeats the session's operation {@code repeatedSeq}. */
+    String repeat(PortSession session, long repeatedSeq, String... command) {
+        List<String> words = new ArrayList<>(List.of(command));
+        words.addAll(List.of("--client", session.client(), "--seq", Long.toString(repeatedSeq)));
+        return cluster.commandLine(words);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cli.Failure;
+import dev.tidelock.client.Payload;
+import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.Tidelock;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "put",
+        header = {
+            "Put a value, or a stream of them, to a port.",
+            "",
+            "  tidelock put queue/in '{\"order\": 1}'",
+            "  tidelock put queue/in '\"hello\"' --timeout 5s",
+            "  tidelock put queue/in < orders.jsonl",
+            "  tidelock put queue/in --client import --seq 1 < orders.jsonl    safe to run again"
+        },
+        description = "Returns once the step is saved. While it waits, it says on stderr what for.")
+final class PutCommand implements Callable<Integer> {
+    private static final String STDIN = "-";
+
+    @Parameters(index = "0", paramLabel = "CONNECTOR/PORT", description = "The port.")
+    String port;
+
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "JSON",
+            description = "The value. Without it, each line of stdin is one.")
+    String json = STDIN;
+
+    @Mixin
+    OperationOptions options;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Payload value = json.equals(STDIN) ? null : JsonLines.parse(json, "the value");
+        try (Tidelock cluster = options.connect()) {
+            PortWriter writer = cluster.writer(port, options.session(value != null));
+            try (Events events = new Events(cluster, writer)) {
+                return value == null ? new PutStream(writer, events, options).run() : putOne(writer, events, value);
+            }
+        }
+    }
+
+    private int putOne(PortWriter writer, Events events, Payload value) throws InterruptedException {
+        events.unlessEnding(() -> writer.put(value, options.timeout, events));
+        return switch (events.next()) {
+            case Events.Completed(var outcome) -> {
+                options.output.report(
+                        Answer.completed(writer, outcome), () -> Output.line("Completed in step " + outcome.stepId()));
+                yield 0;
+            }
+            case Events.Refused refused -> options.reportRefused("put", writer, refused);
+            case Events.Unknown unknown ->
+                options.reportUnknown("put", writer, unknown, options.repeat(writer, unknown.seq(), "put", port, json));
+            case Events.Rejected rejected -> throw rejected.error();
+            case Events.Ended _ -> Failure.REFUSED;
+        };
+    }
+}

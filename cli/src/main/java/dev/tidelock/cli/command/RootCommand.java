@@ -1,0 +1,122 @@
+package dev.tidelock.cli.command;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The top of the command line. */
+@Command(
+        name = "tidelock",
+        versionProvider = RootCommand.Version.class,
+        synopsisSubcommandLabel = "COMMAND",
+        header = {
+            "Tidelock is a cluster that runs Reo connectors.",
+            "",
+            "  tidelock demo                          watch a cluster survive a crash",
+            "  tidelock up                            start a local cluster",
+            "  tidelock deploy examples/queue.treo    run a connector",
+            "  tidelock put queue/in '{\"order\": 1}'",
+            "  tidelock take queue/out"
+        },
+        footer = {
+            "",
+            "`tidelock COMMAND --help` has examples and options.",
+            "Exit codes: 0 done, 1 failed or refused, 2 bad input, 3 outcome unknown or cluster unreachable."
+        })
+public final class RootCommand {
+    private static final int HELP_WIDTH = 100;
+
+    private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            CheckCommand.class,
+            GraphCommand.class,
+            DeployCommand.class,
+            UndeployCommand.class,
+            PutCommand.class,
+            TakeCommand.class,
+            StatusCommand.class,
+            WhyCommand.class,
+            TraceCommand.class,
+            InspectCommand.class,
+            CollectCommand.class,
+            BenchCommand.class,
+            VerifyCommand.class,
+            FaultCommand.class,
+            ServerCommand.class,
+            CredentialsCommand.class,
+            DrainCommand.class,
+            RemoveCommand.class,
+            RecoverCommand.class,
+            CompletionCommand.class,
+            HelpCommand.class,
+            ProxyCommand.class);
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            order = Integer.MAX_VALUE,
+            description = "Show this help.")
+    boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean version;
+
+    private RootCommand() {}
+
+    /** Runs one command and returns its exit code. */
+    public static int run(String... arguments) {
+        // Reading every command's annotations would cost a short command a large part of its time.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command != HelpCommand.class
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        return commandLine(named.isEmpty() ? COMMANDS : named)
+                .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+    }
+
+    static CommandLine whole() {
+        return commandLine(COMMANDS);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
+        CommandLine line = new CommandLine(new RootCommand());
+        commands.forEach(line::addSubcommand);
+        styleHelp(line);
+        return line.registerConverter(Duration.class, Durations::parse)
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOverwrittenOptionsAllowed(true)
+                .setUsageHelpWidth(HELP_WIDTH)
+                .setUsageHelpLongOptionsMaxWidth(26)
+                .setParameterExceptionHandler(Errors::onBadUsage)
+                .setExecutionExceptionHandler((error, _, parsed) -> Errors.report(error, parsed.originalArgs()));
+    }
+
+    private static void styleHelp(CommandLine line) {
+        line.getCommandSpec()
+                .usageMessage()
+                .sortOptions(false)
+                .abbreviateSynopsis(true)
+                .synopsisHeading("%nUsage: ")
+                .commandListHeading("%nCommands:%n");
+        line.getSubcommands().values().forEach(RootCommand::styleHelp);
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = RootCommand.class.getPackage().getImplementationVersion();
+            return new String[] {"Tidelock " + Objects.requireNonNullElse(version, "(unpackaged)")};
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cli.Failure;
+import dev.tidelock.server.ServerConfig;
+import dev.tidelock.server.TidelockServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "server",
+        header = {
+            "Run one server in the foreground.",
+            "",
+            "  tidelock server --id solo --data ./solo",
+            "  tidelock server --id a1 --site a --data /var/lib/tidelock --listen 10.0.1.5:7400 \\",
+            "      --seeds 10.0.1.5:7402,10.0.2.5:7402,10.0.3.5:7402 --credentials /etc/tidelock/a1"
+        },
+        description = "Off loopback it needs --credentials, which `tidelock credentials init` makes.")
+final class ServerCommand implements Callable<Integer> {
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "The server's name, for good.")
+    String id;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where it keeps its copies.")
+    Path data;
+
+    @Option(names = "--site", paramLabel = "SITE", description = "Its data centre. Default: a")
+    @Nullable
+    String site;
+
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "Servers that fail together share a machine name. Default: the id.")
+    @Nullable
+    String machine;
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "For gRPC clients. Default: 127.0.0.1:7400")
+    @Nullable
+    String listen;
+
+    @Option(names = "--http", paramLabel = "HOST:PORT", description = "For HTTP. Default: --listen's port + 1.")
+    @Nullable
+    String http;
+
+    @Option(
+            names = "--peer",
+            paramLabel = "HOST:PORT",
+            description = "For other servers. Default: --listen's port + 2.")
+    @Nullable
+    String peer;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "The name by which others reach it. Default: --listen's host.")
+    @Nullable
+    String advertisedHost;
+
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The --peer addresses of the cluster's first three servers, the same on every server."
+                    + " Default: none, for a cluster of one.")
+    List<String> seeds = new ArrayList<>();
+
+    @Option(
+            names = "--expect",
+            paramLabel = "N",
+            description = "A new cluster starts serving once this many servers have joined. Default: the seeds.")
+    int expectedServers;
+
+    @Option(
+            names = "--replace-after",
+            paramLabel = "TIME",
+            description = "How long a server may stay away before its copies are made again elsewhere. Default: 1m")
+    @Nullable
+    Duration replaceAfter;
+
+    @Option(names = "--credentials", paramLabel = "DIR", description = "Its credentials; turns on TLS and tokens.")
+    @Nullable
+    Path credentials;
+
+    @Option(names = "--proxy", paramLabel = "HOST:PORT", description = "Reach other servers through HTTP CONNECT.")
+    @Nullable
+    String proxy;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        TidelockServer server = start();
+        Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+        // Only a signal ends a server.
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private TidelockServer start() throws IOException {
+        try {
+            return TidelockServer.start(ServerConfig.builder(id, data)
+                    .site(site)
+                    .machine(machine)
+                    .listen(listen)
+                    .http(http)
+                    .peer(peer)
+                    .advertisedHost(advertisedHost)
+                    .seeds(seeds)
+                    .expectedServers(expectedServers)
+                    .replaceAfter(replaceAfter)
+                    .credentials(credentials)
+                    .proxy(proxy)
+                    .build());
+        } catch (IllegalArgumentException e) {
+            throw Failure.badInput(String.valueOf(e.getMessage()));
+        }
+    }
+}

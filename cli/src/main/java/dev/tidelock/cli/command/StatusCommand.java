@@ -1,0 +1,117 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cli.Failure;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Status.ConnectorStatus;
+import dev.tidelock.cluster.api.Status.ShardStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "status",
+        header = {
+            "Show the servers, their health and the connectors.",
+            "",
+            "  tidelock status",
+            "  tidelock status queue",
+            "  tidelock status --check --json"
+        })
+final class StatusCommand implements Callable<Integer> {
+    private static final int NAMES_SHOWN = 6;
+
+    @Parameters(arity = "0..1", paramLabel = "CONNECTOR", description = "Show this connector's fragments and buffers.")
+    @Nullable
+    String connector;
+
+    @Option(names = "--shards", description = "List every shard, not only those that wait for something.")
+    boolean allShards;
+
+    @Option(names = "--check", description = "Exit with 1 unless every shard has a leader and all its copies.")
+    boolean check;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() {
+        Status.Reply status = cluster.call("status", new Status(connector), Status.Reply.class);
+        output.report(status, () -> print(status));
+        return check && !healthy(status) ? Failure.REFUSED : 0;
+    }
+
+    private static boolean healthy(Status.Reply status) {
+        return status.unavailable() == 0 && status.underReplicated() == 0;
+    }
+
+    private void print(Status.Reply status) {
+        Output.line(
+                healthy(status)
+                        ? "Healthy: every shard has a leader, and every copy has caught up."
+                        : "Degraded: %s unavailable, %d under-replicated."
+                                .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated()));
+        Output.table("SERVER,SITE,MACHINE,ADDRESS,HTTP,STATE", status.servers(), server -> new Object[] {
+            server.id(),
+            server.site(),
+            server.machine(),
+            server.address(),
+            server.http(),
+            (server.up() ? "up" : "down") + (server.state().equals("active") ? "" : ", " + server.state())
+        });
+        List<ShardStatus> shards = Stream.concat(Stream.of(status.catalog()), status.shards().stream())
+                .filter(shard -> allShards || shard.waitingFor() != null)
+                .toList();
+        Output.table("SHARD,LEADER,COPIES,WAITING FOR", shards, shard -> new Object[] {
+            shard.id() == status.catalog().id() ? shard.id() + " (catalog)" : shard.id(),
+            shard.leader(),
+            String.join(", ", shard.copies()),
+            shard.waitingFor()
+        });
+        Output.table("CONNECTOR,STATE,PORTS,FRAGMENTS,BUFFERED,SERVERS", status.connectors(), StatusCommand::summary);
+        if (connector != null) {
+            status.connectors().forEach(StatusCommand::printParts);
+        }
+    }
+
+    private static Object[] summary(ConnectorStatus connector) {
+        List<Long> fills = connector.buffers().stream()
+                .map(Status.BufferStatus::fill)
+                .filter(Objects::nonNull)
+                .toList();
+        long buffered = fills.stream().mapToLong(Long::longValue).sum();
+        List<String> servers = connector.fragments().stream()
+                .map(Status.FragmentStatus::server)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        return new Object[] {
+            connector.name(),
+            connector.state(),
+            connector.ports().size(),
+            connector.fragments().size(),
+            fills.size() < connector.buffers().size() ? buffered + " or more" : buffered,
+            Output.some(servers, NAMES_SHOWN)
+        };
+    }
+
+    private static void printParts(ConnectorStatus connector) {
+        Output.table("REGION,SHARD,SERVER,COPIES,NODES", connector.fragments(), fragment -> new Object[] {
+            fragment.region(),
+            fragment.shard(),
+            fragment.server(),
+            String.join(", ", fragment.copies()),
+            Output.some(fragment.nodes(), NAMES_SHOWN)
+        });
+        Output.table("BUFFER,FILL,CAPACITY", connector.buffers(), buffer ->
+                new Object[] {buffer.name(), buffer.fill(), buffer.capacity()});
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cluster.api.Undeploy;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "undeploy",
+        header = {"Stop a connector.", "", "  tidelock undeploy queue"},
+        description = "Refuses while items are undelivered. `tidelock inspect` lists them.")
+final class UndeployCommand implements Runnable {
+    @Parameters(paramLabel = "NAME", description = "The connector.")
+    String name;
+
+    @Option(names = "--force", description = "Drop the items that it has not delivered.")
+    boolean force;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        try (var _ = Slow.saying("Stopping " + name)) {
+            Undeploy.Reply reply = cluster.call("undeploy", new Undeploy(name, force), Undeploy.Reply.class);
+            String loss = reply.dropped() == 0 ? "" : " and dropped " + Output.count(reply.dropped(), "item");
+            output.report(reply, () -> Output.line("Undeployed " + name + loss + "."));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cli.local.ClusterFolder;
+import dev.tidelock.cli.local.Layout;
+import dev.tidelock.cli.local.LocalCluster;
+import dev.tidelock.server.ServerConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        header = {
+            "Start a local cluster in the background.",
+            "",
+            "  tidelock up",
+            "  tidelock up --servers 9 --rtt a-b=4ms,a-c=10ms,b-c=12ms --dir /tmp/nine"
+        },
+        description = "Each server is a process on loopback. On an existing folder, this restarts whichever servers"
+                + " are not running, with the options given before; a higher --servers adds more.")
+final class UpCommand implements Callable<Integer> {
+    @Option(names = "--servers", paramLabel = "N", description = "How many servers. Default: 3")
+    @Nullable
+    Integer servers;
+
+    @Option(
+            names = "--sites",
+            split = ",",
+            paramLabel = "SITE",
+            description = "Servers go to these sites in turn. Default: a,b,c")
+    @Nullable
+    List<String> sites;
+
+    @Option(names = "--rtt", split = ",", paramLabel = "A-B=TIME", description = "Round trips between sites.")
+    @Nullable
+    Map<String, Duration> roundTrips;
+
+    @Option(names = "--faults", description = "Allow `tidelock fault`. --rtt implies it.")
+    boolean faults;
+
+    @Option(names = "--port", description = "The first port; each server takes three. Default: 7400")
+    @Nullable
+    Integer port;
+
+    @Option(
+            names = "--server-option",
+            paramLabel = "OPTION",
+            description = "Passed to every `tidelock server`, such as --server-option=--replace-after=10s")
+    @Nullable
+    List<String> serverOptions;
+
+    @Mixin
+    FolderOption directory;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterFolder folder = ClusterFolder.create(directory.path);
+        LocalCluster.start(folder, layout(folder), Output::note).awaitService(Output::note);
+        ClusterFolder.Processes processes = folder.processes();
+        output.report(processes, () -> describe(folder, processes.servers()));
+        return 0;
+    }
+
+    private Layout layout(ClusterFolder folder) {
+        Optional<Layout> saved = folder.savedLayout();
+        Layout before = saved.orElse(
+                Layout.of(Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS), ServerConfig.DEFAULT_PORT));
+        Map<String, Long> micros = new TreeMap<>(roundTrips == null ? before.roundTripMicros() : Map.of());
+        if (roundTrips != null) {
+            roundTrips.forEach((pair, time) -> micros.put(pair, time.toNanos() / 1000));
+        }
+        Layout asked = new Layout(
+                Layout.VERSION,
+                Objects.requireNonNullElse(servers, before.servers()),
+                before.founded(),
+                Objects.requireNonNullElse(sites, before.sites()),
+                micros,
+                before.proxied() || faults || roundTrips != null,
+                Objects.requireNonNullElse(port, before.port()),
+                Objects.requireNonNullElse(serverOptions, before.serverOptions()));
+        if (saved.isPresent()) {
+            LocalCluster.requireCanBecome(folder, asked);
+        }
+        return asked;
+    }
+
+    private static void describe(ClusterFolder folder, List<ClusterFolder.Server> servers) {
+        String addresses = servers.stream()
+                .limit(Layout.DEFAULT_SERVERS)
+                .map(ClusterFolder.Server::address)
+                .collect(Collectors.joining(","));
+        Output.line("API      " + addresses);
+        Output.line("Console  " + servers.getFirst().http());
+        Output.line("Data     " + folder.path() + " (kept by `tidelock down`)");
+        if (!addresses.startsWith(ClusterOption.DEFAULT + ",") && !addresses.equals(ClusterOption.DEFAULT)) {
+            Output.note("To use it: export TIDELOCK_CLUSTER=" + addresses);
+        }
+        Output.note("Ready, with " + Output.count(servers.size(), "server")
+                + ". Try: tidelock deploy examples/queue.treo && tidelock put queue/in '\"hello\"'");
+    }
+}

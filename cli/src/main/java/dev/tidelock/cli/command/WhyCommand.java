@@ -1,0 +1,36 @@
+package dev.tidelock.cli.command;
+
+import dev.tidelock.cluster.api.Why;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "why",
+        header = {"Say what an operation at a port waits for.", "", "  tidelock why alternator/a"})
+final class WhyCommand implements Runnable {
+    @Parameters(paramLabel = "CONNECTOR/PORT", description = "The port.")
+    String port;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Why.Reply reply = cluster.call("why", new Why(port), Why.Reply.class);
+        output.report(reply, () -> Output.line(inWords(reply)));
+    }
+
+    static String inWords(Why.Reply reply) {
+        if (reply.causes().isEmpty()) {
+            return "Nothing blocks " + reply.port() + ".";
+        }
+        return reply.causes().stream()
+                .map(cause -> "  " + cause.text() + (cause.server() == null ? "" : " (on " + cause.server() + ")"))
+                .collect(Collectors.joining("\n", reply.port() + " waits:\n", ""));
+    }
+}
