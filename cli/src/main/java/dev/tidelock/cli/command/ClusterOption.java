@@ -25,8 +25,10 @@ final class ClusterOption {
     @Option(
             names = "--cluster",
             paramLabel = "HOST:PORT[,...]",
-            description = "Some of the servers. Default: TIDELOCK_CLUSTER, then " + DEFAULT
-                    + ". A cluster with TLS also needs TIDELOCK_CA and TIDELOCK_TOKEN.")
+            description = {
+                "Default: TIDELOCK_CLUSTER, then " + DEFAULT,
+                "With TLS, also set TIDELOCK_CA and TIDELOCK_TOKEN."
+            })
     @Nullable
     String addresses;
 

@@ -33,7 +33,7 @@ final class CredentialsCommand {
                 names = "--dir",
                 paramLabel = "DIR",
                 defaultValue = "tidelock-credentials",
-                description = "The folder of the cluster's authority. Keep it secret. Default: ./${DEFAULT-VALUE}")
+                description = "The authority's folder; keep it secret. Default: ${DEFAULT-VALUE}")
         Path path;
     }
 

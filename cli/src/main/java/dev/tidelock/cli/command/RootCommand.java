@@ -3,9 +3,9 @@ package dev.tidelock.cli.command;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -56,7 +56,6 @@ public final class RootCommand {
             RemoveCommand.class,
             RecoverCommand.class,
             CompletionCommand.class,
-            HelpCommand.class,
             ProxyCommand.class);
 
     @Option(
@@ -74,14 +73,15 @@ public final class RootCommand {
 
     /** Runs one command and returns its exit code. */
     public static int run(String... arguments) {
+        if (arguments.length == 0 || arguments[0].equals("help")) {
+            return run(Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help"))
+                    .toArray(String[]::new));
+        }
         // Reading every command's annotations would cost a short command a large part of its time.
         List<Class<?>> named = COMMANDS.stream()
-                .filter(command -> arguments.length > 0
-                        && command != HelpCommand.class
-                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .filter(command -> command.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        return commandLine(named.isEmpty() ? COMMANDS : named)
-                .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+        return commandLine(named.isEmpty() ? COMMANDS : named).execute(arguments);
     }
 
     static CommandLine whole() {
@@ -108,6 +108,9 @@ public final class RootCommand {
                 .sortOptions(false)
                 .abbreviateSynopsis(true)
                 .synopsisHeading("%nUsage: ")
+                .descriptionHeading("%n")
+                .optionListHeading("%n")
+                .parameterListHeading("%n")
                 .commandListHeading("%nCommands:%n");
         line.getSubcommands().values().forEach(RootCommand::styleHelp);
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.cli.local;
 
+import com.google.common.net.InetAddresses;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.server.ServerConfig;
 import java.io.IOException;
@@ -34,7 +35,7 @@ public record Layout(
     public static final List<String> DEFAULT_SITES = List.of("a", "b", "c");
     public static final int DEFAULT_SERVERS = 3;
 
-    private static final String HOST = "127.0.0.1";
+    private static final InetAddress HOST = InetAddresses.forString("127.0.0.1");
     static final int PORTS_A_SERVER = 3;
 
     private static final int SERVERS_MAX = 200;
@@ -110,7 +111,7 @@ public record Layout(
     }
 
     static String address(int port) {
-        return HOST + ":" + port;
+        return HOST.getHostAddress() + ":" + port;
     }
 
     String http(int index) {
@@ -138,7 +139,7 @@ public record Layout(
     }
 
     static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getByName(HOST))) {
+        try (var _ = new ServerSocket(port, 1, HOST)) {
             return true;
         } catch (IOException taken) {
             return false;
