@@ -30,4 +30,23 @@
       <version>3.2</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- The tests share the client's fake cluster. A test jar would not exist in a build that skips tests. -->
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <root>${project.basedir}/../client/src/test/java/dev/tidelock/client/fake</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

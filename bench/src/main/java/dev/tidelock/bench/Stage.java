@@ -27,7 +27,7 @@ record Stage(
 
     void at(long nanos, ScheduledExecutorService thread, Runnable task) {
         long rounded = Math.ceilDiv(nanos, timerGridNanos) * timerGridNanos;
-        var unused = thread.schedule(task, rounded - timeline.now(), TimeUnit.NANOSECONDS);
+        var _ = thread.schedule(task, rounded - timeline.now(), TimeUnit.NANOSECONDS);
     }
 
     void failed(PortSession session, TidelockException error) {

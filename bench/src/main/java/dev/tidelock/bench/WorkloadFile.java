@@ -206,7 +206,7 @@ final class WorkloadFile {
     }
 
     private static Burst burst(Yaml yaml) {
-        var unused = yaml.mapping(List.of("onMs", "offMs"));
+        var _ = yaml.mapping(List.of("onMs", "offMs"));
         return new Burst(
                 TimeUnit.MILLISECONDS.toNanos(yaml.required("onMs").integer(1, MAX_MILLIS)),
                 TimeUnit.MILLISECONDS.toNanos(yaml.required("offMs").integer(0, MAX_MILLIS)));

@@ -47,10 +47,9 @@ final class Link {
     private static final int ABANDON_TICKS = Loop.ticks(10_000);
 
     private static final int EAGER_SEARCH_TICKS = Loop.ticks(2_000);
-    /** A server that has just started, or has yet to hear of a deployment, does not know the port. */
-    private static final int UNKNOWN_NEW_PORT_TICKS = Loop.ticks(300);
+    /** A port that was open may be missing for a moment while its connector is redeployed. */
+    private static final int UNKNOWN_PORT_TICKS = Loop.ticks(5_000);
 
-    private static final int UNKNOWN_OPEN_PORT_TICKS = Loop.ticks(5_000);
     private static final Request PING = Request.newBuilder().setPing(true).build();
 
     private final Servers servers;
@@ -297,12 +296,11 @@ final class Link {
         private void rejected(TidelockException error) {
             drop();
             trouble = address + ": " + error.getMessage();
-            if (error.code() == Code.NOT_FOUND) {
+            if (error.code() == Code.NOT_FOUND && everOpened) {
                 if (unknownPortSinceTick < 0) {
                     unknownPortSinceTick = searchTicks;
                 }
-                int patience = everOpened ? UNKNOWN_OPEN_PORT_TICKS : UNKNOWN_NEW_PORT_TICKS;
-                if (searchTicks - unknownPortSinceTick >= patience) {
+                if (searchTicks - unknownPortSinceTick >= UNKNOWN_PORT_TICKS) {
                     fail(error);
                 }
             } else if (error.code() != Code.TOO_MANY) {

@@ -3,7 +3,12 @@ package dev.tidelock.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
 import java.util.Set;
@@ -21,11 +26,17 @@ import org.jspecify.annotations.Nullable;
 final class Loop {
     static final int TICK_MILLIS = 25;
 
+    /** Epoll, whose timers are finer than a millisecond, is used if its native library is on the class path. */
+    static final Class<? extends SocketChannel> SOCKET_TYPE =
+            Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+
     private static final String THREAD_NAME = "tidelock-client";
     private static final int THREADS = Integer.getInteger(
             "tidelock.client.threads", Math.min(8, Runtime.getRuntime().availableProcessors()));
     private static final EventLoopGroup GROUP = new MultiThreadIoEventLoopGroup(
-            THREADS, new DefaultThreadFactory(THREAD_NAME, true), NioIoHandler.newFactory());
+            THREADS,
+            new DefaultThreadFactory(THREAD_NAME, true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     private static final Map<EventLoop, Loop> LOOPS = new ConcurrentHashMap<>();
 
     private final EventLoop executor;

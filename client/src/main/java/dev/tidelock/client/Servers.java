@@ -6,7 +6,6 @@ import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -106,7 +105,7 @@ final class Servers {
         HostAndPort server = HostAndPort.fromString(address);
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(server.getHost(), server.getPort())
                 .eventLoopGroup(loop.executor())
-                .channelType(NioSocketChannel.class)
+                .channelType(Loop.SOCKET_TYPE)
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .idleTimeout(30, TimeUnit.SECONDS)

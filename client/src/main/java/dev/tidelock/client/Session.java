@@ -323,10 +323,16 @@ final class Session implements Link.Listener {
             return null;
         }
         Request.Builder request = Request.newBuilder();
+        if (forget) {
+            forgetSent = true;
+            cancelWanted = false;
+            doneSent = done();
+            return request.setForget(true).build();
+        }
         if (done() > doneSent) {
             doneSent = done();
             bytesSinceDone = 0;
-            request.setDone(doneSent).setPing(!forget && (isClosing() || !doneWaiters.isEmpty()));
+            request.setDone(doneSent).setPing(isClosing() || !doneWaiters.isEmpty());
         }
         if (cancelWanted) {
             // A request's cancel follows its operations, and those that came after the call must not be caught by it.
@@ -338,8 +344,7 @@ final class Session implements Link.Listener {
             pacer.sent(window.fill(request, nowNanos), nowNanos);
             unsentBytes = 0;
         }
-        forgetSent |= forget;
-        return request.setForget(forget).build();
+        return request.build();
     }
 
     /** The highest {@code seq} whose outcome nobody needs any more, or 0. */

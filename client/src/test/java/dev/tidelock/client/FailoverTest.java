@@ -1,0 +1,121 @@
+package dev.tidelock.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.fake.FakeCluster;
+import dev.tidelock.client.proto.Request;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest extends ClientFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "paused", "deposed"})
+    void putsWhoseAnswersWereLostHappenOnce(String fate) throws InterruptedException {
+        PortWriter writer = connection.writer("queue/in");
+        cluster.loseAnswers();
+        List<CompletableFuture<Outcome>> puts = new ArrayList<>(putAll(writer, items(0, 100)));
+        Thread.sleep(BRIEFLY.toMillis());
+        switch (fate) {
+            case "killed" -> cluster.kill(0);
+            case "paused" -> cluster.pause(0);
+            default -> cluster.elect(FakeCluster.NO_LEADER);
+        }
+        puts.addAll(putAll(writer, items(100, 200)));
+        Thread.sleep(500);
+        cluster.elect(1);
+
+        assertAllComplete(puts);
+        assertThat(emptyQueue("reader")).isEqualTo(items(0, 200));
+    }
+
+    @Test
+    void aWaitingReaderLeavesAPausedServer() {
+        CompletableFuture<Outcome> take = connection.reader("queue/out").takeAsync();
+        cluster.pause(0);
+        cluster.elect(1);
+
+        connection.writer("queue/in").put(item(1));
+
+        assertThat(((Outcome.Completed) take.join()).item()).isEqualTo(item(1));
+    }
+
+    @Test
+    void aSilentServerThatStillLeadsIsSentNothingTwice() throws InterruptedException {
+        PortWriter writer = connection.writer("wire/in");
+        cluster.loseAnswers();
+        putAll(writer, items(0, 1));
+        Thread.sleep(1_500);
+
+        List<Request> requests = cluster.requests();
+        assertThat(requests).filteredOn(Request::hasOpen).hasSizeGreaterThan(2);
+        assertThat(requests).filteredOn(request -> request.getPutsCount() > 0).hasSize(1);
+        cluster.elect(0);
+    }
+
+    @Test
+    void anUnknownPutIsSettledByRepeatingIt() {
+        PortWriter writer = connection.writer("queue/in");
+        cluster.loseAnswers();
+
+        Outcome outcome = writer.put(item(1), BRIEFLY);
+        assertThat(outcome).isInstanceOf(Outcome.Unknown.class);
+        cluster.elect(1);
+
+        assertThat(writer.repeat(outcome.seq(), null)).isInstanceOf(Outcome.Completed.class);
+        assertThat(emptyQueue("reader")).containsExactly(item(1));
+    }
+
+    @Test
+    void theItemOfAnUnknownTakeGoesToTheNextTake() {
+        assertAllComplete(putAll(connection.writer("queue/in"), items(1, 3)));
+        PortReader reader = connection.reader("queue/out");
+        cluster.loseAnswers();
+
+        assertThat(reader.take(BRIEFLY)).isInstanceOf(Outcome.Unknown.class);
+        cluster.elect(1);
+
+        assertThat(((Outcome.Completed) reader.take()).item()).isEqualTo(item(1));
+    }
+
+    @Test
+    void sessionsAndAdminCallsPassOverAServerThatNeverSpeaks() throws IOException {
+        try (ServerSocket mute = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                Tidelock other = Tidelock.connect("127.0.0.1:" + mute.getLocalPort() + ","
+                        + cluster.addresses().get(1))) {
+            assertThat(other.writer("queue/in").put(item(1))).isInstanceOf(Outcome.Completed.class);
+            assertThat(other.admin().call("status", "{}")).contains("servers");
+        }
+    }
+
+    @Test
+    void adminCallsReportErrorsAndStreamSteps() {
+        List<String> steps = new ArrayList<>();
+        connection.admin().trace("queue", step -> steps.add(step) && steps.size() < 2);
+
+        assertThat(steps).containsExactly("1", "2");
+        assertFails(Code.NOT_FOUND, () -> connection.admin().call("dance", "{}"));
+    }
+
+    @Test
+    void aClusterThatIsDownIsUnreachable() {
+        cluster.kill(0);
+        ClusterOptions options = ClusterOptions.fromEnvironment(
+                        Map.of("TIDELOCK_CLUSTER", cluster.addresses().get(0)))
+                .withConnectTimeout(Duration.ofMillis(300));
+
+        try (Tidelock other = Tidelock.connect(options)) {
+            assertFails(Code.UNREACHABLE, () -> other.writer("queue/in"));
+            assertFails(Code.UNREACHABLE, () -> other.admin().call("status", "{}"));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package dev.tidelock.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.proto.Error;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class SessionTest extends ClientFixture {
+    @Test
+    void aPutAndItsTakeReportOneStep() {
+        CompletableFuture<Outcome> take = connection.reader("wire/out").takeAsync();
+
+        Outcome.Completed put = (Outcome.Completed) connection.writer("wire/in").put(item(7));
+
+        assertThat(take.join()).isEqualTo(new Outcome.Completed(1, put.step(), false, item(7)));
+    }
+
+    @Test
+    void manyPutsArriveInOrderInFewMessages() throws InterruptedException {
+        PortReader reader = connection.reader("wire/out");
+        BlockingQueue<Payload> taken = new LinkedBlockingQueue<>();
+        reader.subscribe(new Callback() {
+            @Override
+            public void onOutcome(Outcome outcome) {
+                if (outcome instanceof Outcome.Completed completed) {
+                    taken.add(completed.item());
+                    reader.acknowledge(completed.seq());
+                }
+            }
+
+            @Override
+            public void onError(long seq, TidelockException error) {}
+        });
+
+        assertAllComplete(putAll(connection.writer("wire/in"), items(0, 100_000)));
+
+        for (Payload expected : items(0, 100_000)) {
+            assertThat(taken.take()).isEqualTo(expected);
+        }
+        assertThat(cluster.requests().size()).isLessThan(10_000);
+    }
+
+    @Test
+    void aTimeoutIsRefusedAndTheNextOperationGoesOn() {
+        PortWriter writer = connection.writer("wire/in");
+
+        assertThat(writer.put(item(1), BRIEFLY)).isEqualTo(new Outcome.Refused(1, "timeout"));
+
+        CompletableFuture<Outcome> put = writer.putAsync(item(2));
+        assertThat(((Outcome.Completed) connection.reader("wire/out").take()).item())
+                .isEqualTo(item(2));
+        assertThat(put.join().seq()).isEqualTo(2);
+    }
+
+    @Test
+    void cancellingSparesLaterOperations() {
+        PortReader reader = connection.reader("queue/out");
+        CompletableFuture<Outcome> earlier = reader.takeAsync();
+        reader.cancel();
+        CompletableFuture<Outcome> later = reader.takeAsync();
+
+        assertThat(earlier.join()).isInstanceOf(Outcome.Refused.class);
+        connection.writer("queue/in").put(item(1));
+        assertThat(later.join()).isInstanceOf(Outcome.Completed.class);
+    }
+
+    @Test
+    void aResumedReaderGetsAgainAllFromItsFirstUnacknowledgedItem() {
+        assertAllComplete(putAll(connection.writer("queue/in"), items(1, 5)));
+        try (PortReader reader = connection.reader("queue/out", "customs")) {
+            List<Outcome> taken = List.of(reader.take(), reader.take(), reader.take());
+            reader.acknowledge(taken.get(0).seq());
+            reader.acknowledge(taken.get(2).seq());
+        }
+
+        assertThat(emptyQueue("customs")).isEqualTo(items(2, 5));
+        assertThat(emptyQueue("customs")).isEmpty();
+    }
+
+    @Test
+    void aResumedWriterGoesOnAtItsNextSeqAndEndsTheOldSession() {
+        PortWriter old = connection.writer("wire/in", "crane");
+        old.put(item(1), BRIEFLY);
+
+        PortWriter resumed = connection.writer("wire/in", "crane");
+
+        assertThat(resumed.nextSeq()).isEqualTo(2);
+        assertFails(Code.SUPERSEDED, () -> old.put(item(2)));
+    }
+
+    @Test
+    void anExplicitSeqRepeatsWithoutDoubling() {
+        SessionOptions first = SessionOptions.named("script").startingAt(1).keepingOutcomes();
+        Outcome outcome;
+        try (PortWriter writer = connection.writer("queue/in", first)) {
+            outcome = writer.put(item(1));
+        }
+
+        assertThat(connection.writer("queue/in", first).put(item(1))).isEqualTo(outcome);
+        assertThat(emptyQueue("reader")).containsExactly(item(1));
+    }
+
+    @Test
+    void aSeqAtOrBelowDoneIsGone() {
+        try (PortWriter writer = connection.writer("queue/in", "crane")) {
+            writer.put(item(1));
+        }
+        PortWriter again =
+                connection.writer("queue/in", SessionOptions.named("crane").startingAt(1));
+
+        assertFails(Code.GONE, () -> again.put(item(1)));
+        assertThat(again.put(item(2))).isInstanceOf(Outcome.Completed.class);
+    }
+
+    @Test
+    void aThrowawayNameIsErasedUnlessItHoldsAnUnacknowledgedItem() {
+        PortReader reader = connection.reader("queue/out");
+        try (reader;
+                PortWriter writer = connection.writer("queue/in")) {
+            writer.put(item(1));
+            reader.take();
+        }
+
+        assertThat(cluster.clientsOf("queue/in")).isEmpty();
+        assertThat(emptyQueue(reader.client())).containsExactly(item(1));
+    }
+
+    @Test
+    void tooManyIsRetried() {
+        AtomicInteger seen = new AtomicInteger();
+        cluster.rejectPuts(value -> seen.incrementAndGet() % 50 == 7 ? Error.Code.TOO_MANY : null);
+
+        assertAllComplete(putAll(connection.writer("queue/in"), items(0, 200)));
+
+        assertThat(emptyQueue("reader")).isEqualTo(items(0, 200));
+    }
+
+    @Test
+    void aRejectedValueLeavesItsSeqForTheNext() {
+        cluster.rejectPuts(value -> value.toStringUtf8().equals("{") ? Error.Code.BAD_REQUEST : null);
+        PortWriter writer = connection.writer("queue/in");
+
+        assertFails(Code.BAD_REQUEST, () -> writer.put(Payload.json("{")));
+        assertFails(Code.TOO_LARGE, () -> writer.put(Payload.opaque(new byte[PortWriter.MAX_VALUE_BYTES + 1])));
+
+        assertThat(writer.put(item(1)).seq()).isEqualTo(1);
+    }
+
+    @Test
+    void aFullWindowHoldsTheCallerBack() {
+        PortWriter writer =
+                connection.writer("wire/in", SessionOptions.throwaway().withWindow(2));
+        putAll(writer, items(0, 2));
+
+        assertThat(writer.room()).isZero();
+        assertFails(Code.TOO_MANY, () -> writer.put(item(2), BRIEFLY));
+    }
+
+    @Test
+    void openingNamesWhatIsWrong() {
+        assertFails(Code.NOT_FOUND, () -> connection.writer("queue/nothing"));
+        assertFails(Code.WRONG_DIRECTION, () -> connection.writer("queue/out"));
+    }
+
+    @Test
+    void theNetworkThreadRefusesToBlock() {
+        PortWriter writer = connection.writer("queue/in");
+
+        assertThatThrownBy(() ->
+                        connection.executor().submit(() -> writer.put(item(1))).get())
+                .hasCauseInstanceOf(IllegalStateException.class);
+    }
+}
