@@ -17,7 +17,7 @@ public interface Group extends AutoCloseable {
         /**
          * Called exactly once.
          *
-         * @param committed true: the record is fsynced here and on a majority, and has just been applied; such calls
+         * @param committed true: the record is fsynced on a majority, and has just been applied; such calls
          *     come in the order of appending, on the apply thread. False, on any thread: the term is over for this
          *     copy, and the record may or may not survive.
          */

@@ -1,5 +1,6 @@
 package dev.tidelock.replication;
 
+import dev.tidelock.replication.raft.RaftReplication;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -8,9 +9,8 @@ import java.util.Set;
 /** One server's copies of Raft groups. The methods here block on the disk, but never on another server. */
 public interface Replication extends AutoCloseable {
     /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
-    @SuppressWarnings("DoNotCallSuggester")
     static Replication start(Transport transport, Path directory, ReplicationOptions options) throws IOException {
-        throw new UnsupportedOperationException();
+        return new RaftReplication(transport, directory, options);
     }
 
     /**

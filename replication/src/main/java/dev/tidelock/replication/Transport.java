@@ -1,5 +1,6 @@
 package dev.tidelock.replication;
 
+import dev.tidelock.replication.transport.NettyTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +21,8 @@ public interface Transport extends AutoCloseable {
     int MAX_MESSAGE_BYTES = 128 << 20;
 
     /** Starts listening. */
-    @SuppressWarnings("DoNotCallSuggester")
     static Transport start(TransportOptions options) throws IOException {
-        throw new UnsupportedOperationException();
+        return new NettyTransport(options);
     }
 
     /** Receives one-way messages. */

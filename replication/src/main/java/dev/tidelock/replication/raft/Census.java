@@ -1,0 +1,103 @@
+package dev.tidelock.replication.raft;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * One pass of the restart gate's questions: whom to ask, and when enough have answered. No I/O.
+ *
+ * <p>The members are those of the most up-to-date log heard of. If they have changed since, a majority of them logged
+ * that, so some answer shows it and the questions move on.
+ */
+final class Census {
+    private final String self;
+    private final List<String> expected;
+    private final boolean forced;
+    private final Map<String, Answer> answers = new HashMap<>();
+
+    /**
+     * @param expected the members that the copy was started with
+     * @param forced whether an operator has declared all others gone
+     */
+    Census(String self, Answer own, List<String> expected, boolean forced) {
+        this.self = self;
+        this.expected = expected;
+        this.forced = forced;
+        answers.put(self, own);
+    }
+
+    void record(String serverId, Answer answer) {
+        answers.put(serverId, answer);
+    }
+
+    SortedSet<String> toAsk() {
+        var servers = new TreeSet<>(expected);
+        if (!forced) {
+            servers.addAll(newest().members().all());
+        }
+        servers.remove(self);
+        return servers;
+    }
+
+    /** The servers whose answers are still needed. The pass is over when there are none. */
+    List<String> missing() {
+        Answer newest = newest();
+        Members members = newest.members();
+        if (forced) {
+            return silent(expected);
+        }
+        if (newest.position().equals(Position.EMPTY)) {
+            // A new group. Founders that disagree about its members could form two majorities.
+            return expected.stream()
+                    .filter(server -> !answers.containsKey(server)
+                            || !answers.get(server).members().equals(Members.of(expected)))
+                    .toList();
+        }
+        if (members.all().equals(List.of(self))) {
+            // A group of one can grow without telling anyone who is named in this log.
+            return silent(expected);
+        }
+        return admitsNewcomer(members) ? List.of() : silent(members.all());
+    }
+
+    /**
+     * A copy that replaces a dead one cannot wait for it, and need not. If the present leader and a majority say that
+     * it has not become a member, nothing was ever decided without such a majority, whatever it has forgotten.
+     */
+    private boolean admitsNewcomer(Members members) {
+        boolean changing = !members.outgoing().isEmpty();
+        List<String> established = changing ? members.outgoing() : members.current();
+        return !established.contains(self)
+                && 2 * silent(established).size() < established.size()
+                && (!changing || silent(members.current()).isEmpty())
+                && answers.values().stream().anyMatch(answer -> answer.leads() && answer.term() == highestTerm());
+    }
+
+    private List<String> silent(Collection<String> servers) {
+        return servers.stream().filter(server -> !answers.containsKey(server)).toList();
+    }
+
+    private Answer newest() {
+        return answers.values().stream()
+                .max(Comparator.comparing(Answer::position))
+                .orElseThrow();
+    }
+
+    long highestTerm() {
+        return answers.values().stream().mapToLong(Answer::term).max().orElseThrow();
+    }
+
+    /** The most up-to-date position of the other copies. */
+    Position floor() {
+        return answers.entrySet().stream()
+                .filter(answer -> !answer.getKey().equals(self))
+                .map(answer -> answer.getValue().position())
+                .max(Comparator.naturalOrder())
+                .orElse(Position.EMPTY);
+    }
+}

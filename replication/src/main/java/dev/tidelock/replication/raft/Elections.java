@@ -1,0 +1,125 @@
+package dev.tidelock.replication.raft;
+
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who leads, as far as this copy knows, and when to campaign. Nothing here affects safety.
+ *
+ * <p>A copy campaigns as soon as its leader has been silent for the timeout or has lost its connection. That cannot
+ * unseat a healthy leader, since a copy that still hears one refuses the pre-vote. Instead of random waits, split votes
+ * are avoided by giving way: a copy that has granted a pre-vote holds back, and of two that asked at once, the one
+ * with the greater id drops its own campaign.
+ */
+final class Elections {
+    private final String self;
+    private final long timeoutNanos;
+    private final Runnable wake;
+    private volatile @Nullable String leader;
+
+    // Guarded by this.
+    private long heardNanos = System.nanoTime();
+    private long campaignNanos = heardNanos;
+    private long votedUntilNanos = heardNanos;
+    private long gaveWayNanos;
+    private String gaveWayTo = "";
+
+    /** Calls {@code wake} when a campaign may be due sooner than {@link #nanosUntilCampaign} said. */
+    Elections(String self, long timeoutNanos, Runnable wake) {
+        this.self = self;
+        this.timeoutNanos = timeoutNanos;
+        this.wake = wake;
+        gaveWayNanos = heardNanos - 2 * timeoutNanos;
+    }
+
+    @Nullable
+    String leader() {
+        return leader;
+    }
+
+    /** Lets the members that are listed before this one campaign first. */
+    synchronized void start(int rank) {
+        holdBack(System.nanoTime() + rank * timeoutNanos * 3 / 5);
+    }
+
+    synchronized void heardFromLeader(String serverId) {
+        leader = serverId;
+        heardNanos = System.nanoTime();
+        campaignNanos = heardNanos;
+        votedUntilNanos = heardNanos;
+    }
+
+    synchronized void lost(String serverId) {
+        if (serverId.equals(leader) && !serverId.equals(self)) {
+            leader = null;
+            wake.run();
+        }
+    }
+
+    synchronized void becameLeader() {
+        heardFromLeader(self);
+    }
+
+    synchronized void steppedDown() {
+        if (self.equals(leader)) {
+            leader = null;
+        }
+        holdBack(System.nanoTime() + timeoutNanos / 5);
+        wake.run();
+    }
+
+    synchronized void voted() {
+        leader = null;
+        votedUntilNanos = System.nanoTime() + timeoutNanos;
+        holdBack(votedUntilNanos);
+    }
+
+    /** Whether this copy has neither a leader nor a candidate that it is waiting for. */
+    synchronized boolean wantsLeader() {
+        long now = System.nanoTime();
+        return (leader == null || now - heardNanos >= timeoutNanos) && now - votedUntilNanos >= 0;
+    }
+
+    synchronized void grantedPreVote(String candidate) {
+        long now = System.nanoTime();
+        // Not every time: a candidate that can send but not receive would hold everyone back for good.
+        if (now - gaveWayNanos >= 2 * timeoutNanos) {
+            gaveWayNanos = now;
+            gaveWayTo = candidate;
+            holdBack(now + givingWayNanos());
+        }
+    }
+
+    /** Whether pre-votes granted to this copy should be ignored. */
+    synchronized boolean givesWay() {
+        long now = System.nanoTime();
+        return !wantsLeader() || (now - gaveWayNanos < givingWayNanos() && gaveWayTo.compareTo(self) < 0);
+    }
+
+    private long givingWayNanos() {
+        return timeoutNanos * 2 / 5;
+    }
+
+    /** Zero or less if it is time to campaign. */
+    synchronized long nanosUntilCampaign() {
+        long now = System.nanoTime();
+        if (leader != null && now - heardNanos < timeoutNanos) {
+            return heardNanos + timeoutNanos - now;
+        }
+        leader = null;
+        return campaignNanos - now;
+    }
+
+    /** Tries again soon, since the other copy may notice the loss a moment later; and less often as time goes by. */
+    synchronized void campaigned() {
+        long now = System.nanoTime();
+        long pauseNanos = Math.clamp((now - heardNanos) / 16, timeoutNanos / 16, timeoutNanos / 3);
+        holdBack(now + ThreadLocalRandom.current().nextLong(pauseNanos, 2 * pauseNanos));
+    }
+
+    private void holdBack(long untilNanos) {
+        if (untilNanos - campaignNanos > 0) {
+            campaignNanos = untilNanos;
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.tidelock.replication.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.MoreFiles;
+import dev.tidelock.replication.Group;
+import dev.tidelock.replication.Replication;
+import dev.tidelock.replication.ReplicationOptions;
+import dev.tidelock.replication.StateMachine;
+import dev.tidelock.replication.Transport;
+import dev.tidelock.replication.storage.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** A server's copies, and the routing of requests to them. */
+public final class RaftReplication implements Replication {
+    private static final Pattern GROUP_ID = Pattern.compile("[a-zA-Z][a-zA-Z0-9_-]{0,99}");
+
+    static {
+        JRaftSetup.setProperties();
+    }
+
+    private final Transport transport;
+    private final Path directory;
+    private final ReplicationOptions options;
+    private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
+    private int groupsStarted;
+    private boolean closed;
+
+    public RaftReplication(Transport transport, Path directory, ReplicationOptions options) throws IOException {
+        this.transport = transport;
+        this.directory = directory;
+        this.options = options;
+        Disk.createDirectory(directory);
+        for (int channel = Wire.CONTROL_CHANNEL;
+                channel < Wire.FIRST_RECORD_CHANNEL + Wire.RECORD_CHANNELS;
+                channel++) {
+            transport.onRequest(channel, this::route);
+        }
+        transport.onPeerLost(serverId -> groups.values().forEach(group -> group.peerLost(serverId)));
+    }
+
+    private CompletableFuture<byte[]> route(String from, byte[] request) {
+        String groupId = Wire.groupId(request);
+        RaftGroup group = groups.get(groupId);
+        return group != null
+                ? group.receive(from, request)
+                : CompletableFuture.failedFuture(new IOException("it runs no copy of " + groupId));
+    }
+
+    @Override
+    public synchronized Group startGroup(String groupId, Collection<String> members, StateMachine machine) {
+        Path folder = folder(groupId);
+        checkArgument(!members.isEmpty(), "a group needs members");
+        checkState(!closed, "replication is closed");
+        checkState(!groups.containsKey(groupId), "%s is already running", groupId);
+        var wire = new Wire(transport, groupId, groupsStarted++);
+        var keeper = new Keeper(
+                groupId, wire, folder, options, members.stream().distinct().toList(), machine);
+        var group = new RaftGroup(groupId, wire, keeper, stopped -> groups.remove(groupId, stopped));
+        groups.put(groupId, group);
+        keeper.start();
+        return group;
+    }
+
+    private Path folder(String groupId) {
+        checkArgument(GROUP_ID.matcher(groupId).matches(), "'%s' is not a group's id", groupId);
+        return directory.resolve(groupId);
+    }
+
+    @Override
+    public Set<String> storedGroups() {
+        try {
+            return MoreFiles.listFiles(directory).stream()
+                    .filter(Files::isDirectory)
+                    .map(path -> path.getFileName().toString())
+                    .filter(GROUP_ID.asMatchPredicate())
+                    .collect(Collectors.toUnmodifiableSet());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void destroyGroup(String groupId) {
+        Path folder = folder(groupId);
+        RaftGroup group = groups.get(groupId);
+        if (group != null) {
+            group.close();
+        }
+        try {
+            Disk.delete(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        groups.values().forEach(RaftGroup::beginClosing);
+        groups.values().forEach(RaftGroup::close);
+    }
+}

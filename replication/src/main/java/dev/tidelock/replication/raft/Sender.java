@@ -1,0 +1,86 @@
+package dev.tidelock.replication.raft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The library's requests on their way out, and their replies on the way back. */
+final class Sender {
+    private static final long WINDOW_BYTES = 32 << 20;
+    private static final int MIN_IN_FLIGHT = 2;
+    private static final int MAX_IN_FLIGHT = 128;
+
+    /** Only a huge record comes near it: the transport fails requests on a dead connection much sooner. */
+    private static final Duration RECORDS_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Run run;
+    private final Map<String, SnapshotMeta> offeredSnapshots = new ConcurrentHashMap<>();
+
+    Sender(Run run) {
+        this.run = run;
+    }
+
+    /** The snapshot that a follower was last told to fetch. */
+    @Nullable
+    SnapshotMeta offeredSnapshot(String serverId) {
+        return offeredSnapshots.get(serverId);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback gets both outcomes.
+    void send(String to, Message request, Duration timeout, RaftOptions options, InvokeCallback callback) {
+        Progress.Sent sent = request instanceof AppendEntriesRequest append ? Progress.Sent.of(append) : null;
+        boolean preVote = request instanceof RequestVoteRequest vote && vote.getPreVote();
+        call(to, request, timeout, options)
+                .whenCompleteAsync(
+                        (bytes, failure) -> {
+                            Message reply = null;
+                            Throwable problem = failure;
+                            try {
+                                reply = failure == null ? Wire.decode(bytes) : null;
+                            } catch (RuntimeException e) {
+                                problem = e;
+                            }
+                            if (sent != null) {
+                                run.progress.replied(
+                                        to, sent, reply instanceof AppendEntriesResponse append && append.getSuccess());
+                            }
+                            if (preVote && reply instanceof RequestVoteResponse vote && run.elections.givesWay()) {
+                                reply = vote.toBuilder().setGranted(false).build();
+                            }
+                            callback.complete(reply, problem);
+                        },
+                        run.wire.lane(to));
+    }
+
+    private CompletableFuture<byte[]> call(String to, Message request, Duration timeout, RaftOptions options) {
+        if (run.health.failed()
+                || (request instanceof RequestVoteRequest vote
+                        && !run.gate.mayElect(vote.getTerm(), Position.ofCandidate(vote)))) {
+            return CompletableFuture.failedFuture(new IOException("this copy may not send that now"));
+        }
+        if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+            // The library limits requests in flight by number only. It reads this limit again before the next one.
+            options.setMaxReplicatorInflightMsgs(
+                    Math.clamp(WINDOW_BYTES / append.getSerializedSize(), MIN_IN_FLIGHT, MAX_IN_FLIGHT));
+            return run.wire.call(to, run.wire.recordChannel, request, RECORDS_TIMEOUT);
+        }
+        if (request instanceof InstallSnapshotRequest install) {
+            offeredSnapshots.put(to, install.getMeta());
+        }
+        int channel = request instanceof GetFileRequest ? Wire.SNAPSHOT_CHANNEL : Wire.CONTROL_CHANNEL;
+        return run.wire.call(to, channel, request, timeout);
+    }
+}

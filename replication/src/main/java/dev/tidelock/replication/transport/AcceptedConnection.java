@@ -1,0 +1,56 @@
+package dev.tidelock.replication.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that a peer dialled. Frames only arrive on it; all that goes back is a byte that says they do. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class AcceptedConnection extends Connection {
+    private static final long HELLO_TIMEOUT_MILLIS = 10_000;
+    private static final long RECEIPT_DELAY_MILLIS = 400;
+
+    private final FrameReader reader = new FrameReader();
+    private @Nullable Peer peer;
+    private boolean receiptDue;
+
+    AcceptedConnection(NettyTransport transport) {
+        super(transport, HELLO_TIMEOUT_MILLIS);
+    }
+
+    @Override
+    void greeted(ChannelHandlerContext context, Hello hello) throws IOException {
+        // Answered even if the clusters differ, so that the dialler can say so.
+        context.writeAndFlush(transport.hello(0).encode(context.alloc()));
+        hello.requireCluster(transport.clusterId());
+    }
+
+    @Override
+    void received(ChannelHandlerContext context, Hello hello, ByteBuf input) throws IOException {
+        if (peer == null) {
+            // Not at the hello: after a pause, the backlog is full of connections that the peer has given up.
+            peer = transport.peer(hello.serverId());
+            peer.accepted(this, context.channel(), hello);
+        }
+        Peer sender = peer;
+        reader.read(input, frame -> sender.deliver(this, frame));
+        if (!receiptDue) {
+            receiptDue = true;
+            context.executor().schedule(() -> sendReceipt(context), RECEIPT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sendReceipt(ChannelHandlerContext context) {
+        receiptDue = false;
+        context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
+    }
+
+    @Override
+    void ended(String reason) {
+        if (peer != null) {
+            peer.acceptedConnectionEnded(this, reason);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tidelock.replication.transport;
+
+import dev.tidelock.replication.TransportOptions;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+
+/** TLS between servers, in which each side shows a server's certificate from the cluster's authority. */
+record MutualTls(SslContext accepting, SslContext dialling) {
+    private static final String SERVER_AUTH_USAGE = "1.3.6.1.5.5.7.3.1";
+
+    static MutualTls load(TransportOptions.Tls files) throws IOException {
+        File certificate = files.certificate().toFile();
+        File key = files.privateKey().toFile();
+        try {
+            return new MutualTls(
+                    build(SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), files),
+                    // Servers are known by the authority that signed them; their addresses may change.
+                    build(
+                            SslContextBuilder.forClient()
+                                    .keyManager(certificate, key)
+                                    .endpointIdentificationAlgorithm(null),
+                            files));
+        } catch (IllegalArgumentException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static SslContext build(SslContextBuilder builder, TransportOptions.Tls files) throws IOException {
+        return builder.trustManager(files.authority().toFile())
+                .sslProvider(SslProvider.OPENSSL)
+                .protocols("TLSv1.3")
+                .build();
+    }
+
+    /** Call once the handshake is over. Passes on a connection without TLS. */
+    static void requireServerCertificate(ChannelPipeline pipeline) throws IOException, CertificateParsingException {
+        SslHandler tls = pipeline.get(SslHandler.class);
+        if (tls != null) {
+            var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+            List<String> usages = certificate.getExtendedKeyUsage();
+            if (usages == null || !usages.contains(SERVER_AUTH_USAGE)) {
+                throw new IOException("its certificate is not a server's");
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tidelock.replication;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+
+/** Waits for assertions about other threads' work to hold. */
+final class Await {
+    static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private Await() {}
+
+    static void eventually(Runnable assertions) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                assertions.run();
+                return;
+            } catch (AssertionError e) {
+                if (System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+        }
+    }
+
+    static void throughout(Duration duration, Runnable assertions) {
+        long deadline = System.nanoTime() + duration.toNanos();
+        while (System.nanoTime() - deadline < 0) {
+            assertions.run();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tidelock.replication;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A state machine that lists the number at the start of each record. A negative one makes it throw. */
+final class Ledger implements StateMachine {
+    private final List<Long> numbers = new ArrayList<>();
+    private final List<Long> termsLed = new ArrayList<>();
+    private long leadingTerm;
+    private int restores;
+
+    static byte[] record(long number, int bytes) {
+        return ByteBuffer.allocate(bytes).putLong(number).array();
+    }
+
+    synchronized List<Long> numbers() {
+        return List.copyOf(numbers);
+    }
+
+    synchronized List<Long> termsLed() {
+        return List.copyOf(termsLed);
+    }
+
+    /** Zero unless this copy leads. */
+    synchronized long leadingTerm() {
+        return leadingTerm;
+    }
+
+    synchronized int restores() {
+        return restores;
+    }
+
+    @Override
+    public synchronized void apply(ByteBuffer record) {
+        long number = record.getLong();
+        if (number < 0) {
+            throw new IllegalArgumentException("a negative number");
+        }
+        numbers.add(number);
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        List<Long> captured = numbers();
+        return stream -> {
+            var output = new DataOutputStream(stream);
+            output.writeInt(captured.size());
+            for (long number : captured) {
+                output.writeLong(number);
+            }
+        };
+    }
+
+    @Override
+    public synchronized void restore(InputStream snapshot) throws IOException {
+        var input = new DataInputStream(snapshot);
+        numbers.clear();
+        for (int left = input.readInt(); left > 0; left--) {
+            numbers.add(input.readLong());
+        }
+        restores++;
+    }
+
+    @Override
+    public synchronized void becameLeader(long term) {
+        termsLed.add(term);
+        leadingTerm = term;
+    }
+
+    @Override
+    public synchronized void steppedDown() {
+        leadingTerm = 0;
+    }
+}

@@ -1,0 +1,209 @@
+package dev.tidelock.replication;
+
+import static dev.tidelock.replication.Await.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.replication.storage.Disk;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/** Servers in this process, with real sockets and disks, each running a copy of one group. */
+final class TestCluster implements AutoCloseable {
+    static final String GROUP = "shard-1";
+    static final List<String> ABC = List.of("a", "b", "c");
+
+    final TestProxy proxy = new TestProxy(Duration.ofMillis(2));
+
+    /** Every number whose record was reported committed, in order. */
+    final List<Long> acknowledged = new ArrayList<>();
+
+    private final Path root;
+    private final ReplicationOptions options;
+    private final Map<String, Server> running = new ConcurrentSkipListMap<>();
+    private long nextNumber;
+
+    record Server(String id, Transport transport, Replication replication, Group group, Ledger ledger) {
+        CompletableFuture<Boolean> append(long term, byte[] record) {
+            var committed = new CompletableFuture<Boolean>();
+            group.append(term, record, committed::complete);
+            return committed;
+        }
+    }
+
+    TestCluster(Path root, long snapshotAfterBytes) throws IOException {
+        this.root = root;
+        options = new ReplicationOptions(ReplicationOptions.DEFAULT.electionTimeout(), snapshotAfterBytes, 4 << 20);
+    }
+
+    /** Starts copies of a group whose members are a, b and c. */
+    void start(String... ids) throws IOException {
+        for (String id : ids) {
+            start(id, ABC);
+        }
+    }
+
+    Server start(String id, List<String> members) throws IOException {
+        var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        var transport = Transport.start(new TransportOptions("test", id, listen, null, null, proxy.address()));
+        proxy.name(transport.address(), id);
+        for (Server other : running.values()) {
+            other.transport().setAddress(id, transport.address());
+            transport.setAddress(other.id(), other.transport().address());
+        }
+        var replication = Replication.start(transport, root.resolve(id), options);
+        var ledger = new Ledger();
+        var server = new Server(id, transport, replication, replication.startGroup(GROUP, members, ledger), ledger);
+        running.put(id, server);
+        return server;
+    }
+
+    /** Cuts them off first, so that they say no farewell. */
+    void kill(String... ids) {
+        List<Server> killed = Stream.of(ids).map(this::server).toList();
+        killed.forEach(server -> server.transport().close());
+        killed.forEach(server -> running.remove(server.id()).replication().close());
+    }
+
+    void stop(String id) {
+        server(id).replication().close();
+        running.remove(id).transport().close();
+    }
+
+    Server server(String id) {
+        return Objects.requireNonNull(running.get(id), id);
+    }
+
+    List<Server> servers() {
+        return List.copyOf(running.values());
+    }
+
+    List<String> others(String id) {
+        return running.keySet().stream().filter(other -> !other.equals(id)).toList();
+    }
+
+    GroupStatus status(String id) {
+        return server(id).group().status();
+    }
+
+    List<Server> leaders() {
+        return running.values().stream()
+                .filter(server -> server.ledger().leadingTerm() > 0)
+                .toList();
+    }
+
+    Server leader() {
+        var found = new AtomicReference<Server>();
+        eventually(() -> {
+            List<Server> leaders = leaders();
+            assertThat(leaders).as(this::describe).hasSize(1);
+            found.set(leaders.getFirst());
+        });
+        return Objects.requireNonNull(found.get());
+    }
+
+    /** Appends new numbers until so many more have been acknowledged, following any change of leader. */
+    void commit(int count, int recordBytes) {
+        int goal = acknowledged.size() + count;
+        eventually(() -> {
+            offer(leader(), goal - acknowledged.size(), recordBytes);
+            assertThat(acknowledged).as(this::describe).hasSize(goal);
+        });
+    }
+
+    void commit(int count) {
+        commit(count, 100);
+    }
+
+    /** Appends new numbers at one server, and waits to learn their fates. */
+    void offer(Server server, int count, int recordBytes) {
+        long term = server.ledger().leadingTerm();
+        long first = nextNumber;
+        List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
+        while (outcomes.size() < count) {
+            outcomes.add(server.append(term, Ledger.record(nextNumber++, recordBytes)));
+        }
+        for (int i = 0; i < count; i++) {
+            assertThat(outcomes.get(i)).succeedsWithin(Await.PATIENCE);
+            if (outcomes.get(i).join()) {
+                acknowledged.add(first + i);
+            }
+        }
+    }
+
+    /** Waits until every running copy serves and has applied the same numbers, with all that were acknowledged. */
+    void assertAllAgree() {
+        eventually(() -> {
+            List<Long> history = leader().ledger().numbers();
+            for (Server server : servers()) {
+                assertThat(server.group().status().waitingFor())
+                        .as(this::describe)
+                        .isNull();
+                assertThat(server.ledger().numbers().equals(history))
+                        .as(this::describe)
+                        .isTrue();
+            }
+            assertThat(history).isSorted().doesNotHaveDuplicates();
+            assertThat(new HashSet<>(history).containsAll(acknowledged))
+                    .as("nothing is lost")
+                    .isTrue();
+        });
+    }
+
+    String describe() {
+        return servers().stream()
+                .map(server -> "\n" + server.id() + ": " + server.group().status())
+                .toList()
+                .toString();
+    }
+
+    Path folder(String id) {
+        return root.resolve(id).resolve(GROUP);
+    }
+
+    List<Path> files(String id, String ending) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder(id).resolve("data"))) {
+            return paths.filter(path -> path.toString().endsWith(ending))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    void wipe(String id) throws IOException {
+        Disk.delete(root.resolve(id));
+    }
+
+    /** Copies a stopped server's disk. */
+    void backUp(String id) throws IOException {
+        Path source = root.resolve(id);
+        Disk.delete(root.resolve(id + ".old"));
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, root.resolve(id + ".old").resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    void rollBack(String id) throws IOException {
+        wipe(id);
+        Files.move(root.resolve(id + ".old"), root.resolve(id));
+    }
+
+    @Override
+    public void close() throws IOException {
+        kill(running.keySet().toArray(String[]::new));
+        proxy.close();
+    }
+}
