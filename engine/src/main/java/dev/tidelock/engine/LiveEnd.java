@@ -24,6 +24,9 @@ abstract class LiveEnd {
     /** Its number in the region's automaton, or -1 if that has not been built over it. */
     int viewIndex = -1;
 
+    /** When this leader last put it in a step. A lossy sink that always accepts has waited since then. */
+    long servedTicket;
+
     /** Free positions in all lanes, and how many of them the decider's open rounds count on. */
     long free;
 

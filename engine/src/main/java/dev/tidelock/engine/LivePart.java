@@ -49,7 +49,8 @@ final class LivePart {
     LivePart(Context context, PartStore store) {
         this.context = context;
         this.store = store;
-        this.rest = new Chore(context.timers.afterMillis(10), () -> allowIdleSteps(IDLE_STEPS));
+        this.rest =
+                new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
         Map<String, Buffer> buffers = new HashMap<>();
         store.part().buffers().forEach(buffer -> buffers.put(buffer.name(), buffer));
         for (Fragment fragment : store.part().fragments()) {
@@ -146,19 +147,17 @@ final class LivePart {
         allowIdleSteps(IDLE_STEPS + 2L * ends.size());
     }
 
-    boolean mayFire(Region region) {
-        if (idleSteps <= 0) {
-            resting.add(region);
-            rest.schedule();
-        }
-        return idleSteps > 0;
+    boolean isResting(Region region) {
+        return !resting.isEmpty() && resting.contains(region);
     }
 
-    void noteStep(boolean servesPort) {
+    /** Only a region that overdraws the budget rests, so one that spins cannot keep the others from their ports. */
+    void noteStep(Region region, boolean servesPort) {
         if (servesPort) {
             noteActivity();
-        } else {
-            idleSteps--;
+        } else if (--idleSteps < 0) {
+            resting.add(region);
+            rest.schedule();
         }
     }
 

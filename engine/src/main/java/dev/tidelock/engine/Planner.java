@@ -33,7 +33,7 @@ final class Planner {
     /** Returns whether it stopped with steps perhaps left. */
     boolean plan(View view) {
         for (int planned = 0; planned < STEPS_AT_A_TIME; planned++) {
-            if (!region.decider.hasRoom() || !region.part.mayFire(region) || !view.automaton.next(step)) {
+            if (!region.decider.hasRoom() || region.part.isResting(region) || !view.automaton.next(step)) {
                 return false;
             }
             boolean crossesCut = false;
@@ -46,9 +46,10 @@ final class Planner {
                 if (index < step.uses()) {
                     servesPort |= end.kind().port() && end.first() != null;
                     end.busy = true;
+                    end.servedTicket = context.ticket();
                 }
             }
-            region.part.noteStep(servesPort);
+            region.part.noteStep(region, servesPort);
             if (crossesCut || followsRound) {
                 join(view, chooseRound(view), crossesCut);
             } else {

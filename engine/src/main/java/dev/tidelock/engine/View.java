@@ -49,7 +49,7 @@ final class View implements Ends {
     @Override
     public long since(int end) {
         Lane first = ends[end].first();
-        return first == null ? Long.MAX_VALUE : first.since;
+        return first == null ? ends[end].servedTicket : first.since;
     }
 
     @Override
