@@ -1,0 +1,217 @@
+package dev.tidelock.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.tidelock.client.ClusterOptions;
+import dev.tidelock.client.Payload;
+import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.fake.FakeCluster;
+import dev.tidelock.model.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class BenchTest {
+    private static final String QUEUE = "import reo.fifo; c(in, out) { fifo<100000>(in, out) }";
+    private static final String FORK = "import reo.sync; c(in, left, right) { sync(in, left) sync(in, right) }";
+    private static final String PUT = "{put: c/in, share: 1, bytes: [100, 300], fields: {teu: [1, 2]}}";
+    private static final String TAKE_ALL = "{take: 'c/*'}";
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final ClusterOptions addresses = ClusterOptions.of(String.join(",", cluster.addresses()));
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void anHonestClusterGetsACleanReportAndHistory() throws IOException {
+        cluster.sync("c/in", List.of("c/left", "c/right"), _ -> false);
+        Path history = folder.resolve("history.jsonl");
+        Path workload = workload(FORK, PUT, TAKE_ALL);
+
+        JsonNode report = Bench.run(options(workload).history(history)).fields();
+
+        assertThat(report.path("violations").asInt(-1)).isZero();
+        assertThat(report.path("offeredPerSecond").asDouble()).isEqualTo(500);
+        assertThat(report.path("putsPerSecond").asDouble()).isPositive();
+        assertThat(report.path("entries").path(0).path("putsPerSecond")).isEqualTo(report.path("putsPerSecond"));
+        assertThat(report.path("deliveryP99Ms").asDouble()).isPositive();
+        assertThat(cluster.clientsOf("c/in")).isEmpty();
+        assertThat(cluster.clientsOf("c/left")).isEmpty();
+        assertThat(Json.MAPPER.readTree(Files.readAllLines(history).getFirst()).fieldNames())
+                .toIterable()
+                .containsExactlyInAnyOrder(
+                        "op", "port", "client", "seq", "value", "sentNs", "answeredNs", "outcome", "step");
+    }
+
+    @Test
+    void catchesALostItem() throws IOException {
+        assertFinds("LOST", (_, _) -> {});
+    }
+
+    @Test
+    void catchesADoubledItem() throws IOException {
+        assertFinds("DOUBLED", (items, item) -> items.addAll(List.of(item, item)));
+    }
+
+    @Test
+    void catchesACorruptedItem() throws IOException {
+        assertFinds(
+                "CORRUPTED",
+                (items, item) ->
+                        items.add(ByteString.copyFromUtf8(item.toStringUtf8().replace("\"teu\"", "\"teo\""))));
+    }
+
+    @Test
+    void catchesAReorderedItem() throws IOException {
+        AtomicInteger count = new AtomicInteger();
+        AtomicReference<ByteString> held = new AtomicReference<>();
+        cluster.buffer("c/in", "c/out", (items, item) -> {
+            switch (count.incrementAndGet()) {
+                case 100 -> held.set(item);
+                case 101 -> items.addAll(List.of(item, Objects.requireNonNull(held.get())));
+                default -> items.add(item);
+            }
+        });
+
+        assertFinds("REORDERED", Bench.run(options(workload(QUEUE, PUT, TAKE_ALL))));
+    }
+
+    @Test
+    void catchesAHalfDeliveredItem() throws IOException {
+        cluster.sync("c/in", List.of("c/left", "c/right"), item -> item == 100);
+
+        assertFinds("HALF_DELIVERED", Bench.run(options(workload(FORK, PUT, TAKE_ALL))));
+    }
+
+    @Test
+    void itemsLeftByOthersAndAFailoverAreNoViolation() throws IOException {
+        cluster.buffer("c/in", "c/out", Deque::add);
+        try (Tidelock connection = Tidelock.connect(addresses)) {
+            connection.writer("c/in").put(Payload.json("\"left over\""));
+        }
+        Runnable failover = () -> {
+            cluster.pause(0);
+            cluster.elect(1);
+        };
+        var soon = CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS);
+
+        Report report = Bench.run(options(workload(QUEUE, PUT, TAKE_ALL)).onLoadStart(() -> soon.execute(failover)));
+
+        assertThat(report.violations()).isZero();
+        assertThat(report.fields().path("maxMs").asDouble()).isGreaterThan(100);
+        assertThat(report.held()).isFalse();
+    }
+
+    @Test
+    void aSlowReaderLeavesABacklogThatIsDrained() throws IOException {
+        cluster.buffer("c/in", "c/out", Deque::add);
+
+        JsonNode report = Bench.run(options(workload(QUEUE, PUT, "{take: c/out, rate: 50}")))
+                .fields();
+
+        assertThat(report.path("takesPerSecond").asDouble()).isBetween(1.0, 51.0);
+        assertThat(report.path("backlog").asInt()).isGreaterThan(100);
+        assertThat(report.path("violations").asInt(-1)).isZero();
+    }
+
+    @Test
+    void aRelayAnswersClosedLoopWritersInBursts() throws IOException {
+        cluster.sync("c/ask", List.of("c/request"), _ -> false);
+        cluster.sync("c/reply", List.of("c/answer"), _ -> false);
+        Path workload = workload(
+                "import reo.sync; c(ask, request, reply, answer) { sync(ask, request) sync(reply, answer) }",
+                "{put: c/ask, window: 2, clients: 2}",
+                "{relay: c/request, to: reply}",
+                "{take: c/answer, burst: {onMs: 50, offMs: 50}}");
+
+        JsonNode report = Bench.run(options(workload)).fields();
+
+        assertThat(report.path("violations").asInt(-1)).isZero();
+        assertThat(report.path("refused").asInt(-1)).isZero();
+        assertThat(report.path("fairness").asDouble()).isBetween(0.01, 1.0);
+        assertThat(report.path("entries").path(1).path("putsPerSecond").asDouble())
+                .isPositive();
+    }
+
+    @Test
+    void partsMergeIntoOneReportThatSeesAcrossThem() throws IOException {
+        cluster.sync("c/in", List.of("c/left", "c/right"), item -> item == 100);
+        Path workload = workload(FORK, PUT, TAKE_ALL);
+        Instant start = Instant.now().plusSeconds(3);
+        List<String> sites = List.of("a", "b", "c");
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            sites.stream()
+                    .map(site -> options(workload).site(site).startAt(start).result(folder.resolve(site)))
+                    .map(options -> CompletableFuture.supplyAsync(() -> Bench.run(options), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        List<Path> results = sites.stream().map(folder::resolve).toList();
+
+        Report report = Bench.merge(workload, results);
+
+        assertThat(report.violations()).isPositive();
+        assertThat(report.fields().path("p99Ms").asDouble()).isPositive();
+        assertThat(report.fields().path("deliveryP99Ms").asDouble()).isPositive();
+        assertThatThrownBy(() -> Bench.merge(workload, results.subList(0, 2))).hasMessageContaining("is missing");
+    }
+
+    /** The buffer handles its hundredth item with {@code fault}. */
+    private void assertFinds(String kind, BiConsumer<Deque<ByteString>, ByteString> fault) throws IOException {
+        AtomicInteger count = new AtomicInteger();
+        BiConsumer<Deque<ByteString>, ByteString> honest = Deque::add;
+        cluster.buffer(
+                "c/in",
+                "c/out",
+                (items, item) -> (count.incrementAndGet() == 100 ? fault : honest).accept(items, item));
+
+        assertFinds(kind, Bench.run(options(workload(QUEUE, PUT, TAKE_ALL))));
+    }
+
+    private static void assertFinds(String kind, Report report) {
+        assertThat(report.fields().path("findings").toString()).contains(kind);
+        assertThat(report.violations()).isPositive();
+        assertThat(report.fields().path("entries").path(0).path("violations").asInt())
+                .isPositive();
+        assertThat(report.held()).isFalse();
+    }
+
+    private Path workload(String connector, String... load) throws IOException {
+        Files.writeString(folder.resolve("c.treo"), connector);
+        return Files.writeString(
+                folder.resolve("load.yaml"),
+                "{deploy: [{name: c, connector: c.treo}], rate: 500, load: [" + String.join(",", load) + "]}");
+    }
+
+    private BenchOptions options(Path workload) {
+        return new BenchOptions(workload, addresses)
+                .warmup(Duration.ZERO)
+                .duration(Duration.ofSeconds(1))
+                .seed(1L);
+    }
+}

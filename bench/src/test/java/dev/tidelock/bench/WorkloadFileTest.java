@@ -1,0 +1,103 @@
+package dev.tidelock.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tidelock.bench.Cast.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkloadFileTest {
+    private static final Path QUAYMARK = Path.of("../examples/quaymark/workload.yaml");
+    private static final List<String> SITES = List.of("a", "b", "c");
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        {put: c/in, shar: 1}                           | unknown key 'shar'
+        {put: c/in}                                    | either 'share'
+        {put: c/in, share: 1, share: 2}                | given twice
+        {put: c/in, share: -1}                         | 'share' must be a number above 0
+        {put: c/in, window: 1.5}                       | 'window' must be a whole number
+        {put: c/in, share: 1, bytes: []}               | 'bytes' is an empty list
+        {put: c/in, share: 1, fields: {id: [1]}}       | every item has already
+        {put: c/out, share: 1}                         | matches only outputs
+        {take: 'c/o[*]'}                               | no port matches 'c/o[*]'
+        {take: c/out, burst: {onMs: 5}}                | needs 'offMs'
+        {relay: c/out, to: reply}                      | has no input named 'reply'
+        {share: 1}                                     | one of 'put', 'take' and 'relay'
+        {take: c/out]                                  | expected
+        """)
+    void faultsNameTheLineAndTheCause(String entry, String cause) throws IOException {
+        Path file = write("deploy:\n  - {name: c, connector: c.treo}\nload:\n  - " + entry + "\n");
+
+        assertThatThrownBy(() -> WorkloadFile.read(file))
+                .isInstanceOf(WorkloadException.class)
+                .hasMessageStartingWith(file + ":4: ")
+                .hasMessageContaining(cause);
+    }
+
+    @Test
+    void readsAFileSavedOnWindows() throws IOException {
+        Path file = write("\ufeff# Größe\r\ndeploy:\r\n  - {name: c, connector: c.treo, copies: 2}\r\n"
+                + "load:\r\n  - put: c-*/in\r\n    share: 1\r\n    fields: {port: [Göteborg]}\r\nrate: 7\r\n");
+
+        Workload workload = WorkloadFile.read(file);
+
+        assertThat(workload.deployments()).containsOnlyKeys("c-1", "c-2");
+        assertThat(workload.rate()).isEqualTo(7);
+        assertThat(workload.load().getFirst().shape().fields(0)).hasToString("{\"port\":\"Göteborg\"}");
+    }
+
+    @Test
+    void quaymarkHasItsClientsRateAndSeededHotSpots() {
+        Workload workload = WorkloadFile.read(QUAYMARK);
+        List<Member> members = new Cast(workload, 60_000, 1, SITES).members();
+
+        assertThat(members).hasSize(1_200);
+        assertThat(members.stream().mapToDouble(Member::putsPerSecond).sum()).isCloseTo(60_000, within(0.01));
+        assertThat(hottest(members).putsPerSecond()).isBetween(5_200.0, 5_250.0);
+        assertThat(LongStream.range(1, 6)
+                        .mapToObj(seed -> hottest(new Cast(workload, 60_000, seed, SITES).members()))
+                        .distinct())
+                .hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void everyClientIsInExactlyOnePart() {
+        Cast cast = new Cast(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES);
+        List<Member> driven = new ArrayList<>();
+        for (String site : SITES) {
+            for (int part = 1; part <= 3; part++) {
+                driven.addAll(cast.part(site, part, 3));
+            }
+        }
+
+        assertThat(driven.stream().map(Member::number).sorted())
+                .isEqualTo(cast.members().stream().map(Member::number).toList());
+        assertThatThrownBy(() -> cast.part("d", 1, 1)).hasMessageContaining("no site 'd'");
+    }
+
+    private static Member hottest(List<Member> members) {
+        return members.stream()
+                .max(Comparator.comparingDouble(Member::putsPerSecond))
+                .orElseThrow();
+    }
+
+    private Path write(String workload) throws IOException {
+        Files.writeString(folder.resolve("c.treo"), "import reo.sync; c(in, out) { sync(in, out) }");
+        return Files.writeString(folder.resolve("load.yaml"), workload);
+    }
+}
