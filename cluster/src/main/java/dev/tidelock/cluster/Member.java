@@ -12,9 +12,8 @@ public interface Member extends AutoCloseable {
      *
      * @throws IOException if the address or the data folder is in use, or the folder belongs to another server
      */
-    @SuppressWarnings("DoNotCallSuggester")
     static Member start(MemberConfig config) throws IOException {
-        throw new UnsupportedOperationException("the member is not written yet");
+        return RunningMember.start(config);
     }
 
     Server self();
@@ -36,7 +35,7 @@ public interface Member extends AutoCloseable {
     /** The figures of this server alone, at most a second old. Never blocks. */
     List<Reading> readings();
 
-    /** Completes, with the reason, if this server can go on no longer: it was removed, or its disk failed. */
+    /** Completes, with the reason, if this server should stop because it was removed from the cluster. */
     CompletableFuture<String> stopped();
 
     /** Hands over the shards that it leads, if their other copies answer promptly, and stops. */

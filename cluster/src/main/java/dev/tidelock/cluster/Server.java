@@ -1,5 +1,7 @@
 package dev.tidelock.cluster;
 
+import java.util.Comparator;
+
 /**
  * One Tidelock process, as the others know it.
  *
@@ -7,4 +9,8 @@ package dev.tidelock.cluster;
  * @param http a base URL
  * @param peer HOST:PORT for the other servers
  */
-public record Server(String id, String site, String machine, String address, String http, String peer) {}
+public record Server(String id, String site, String machine, String address, String http, String peer) {
+    /** By id, with s9 before s10. */
+    public static final Comparator<Server> IN_ORDER =
+            Comparator.<Server>comparingInt(server -> server.id().length()).thenComparing(Server::id);
+}

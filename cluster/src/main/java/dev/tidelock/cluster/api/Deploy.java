@@ -19,7 +19,7 @@ public record Deploy(String name, Connector connector, List<PlacementRule> place
     /**
      * What was or would be done.
      *
-     * @param changed whether the request differs from what ran under that name, if anything did
+     * @param changed false only if exactly this was deployed already
      * @param applied whether the requested connector now runs; false only if a change awaits {@code confirm}
      */
     public record Reply(

@@ -11,7 +11,7 @@ public final class Membership {
     public record Remove(String server) {}
 
     /**
-     * Restarts a shard, or the catalog (shard 0), from the copy on {@code server} alone.
+     * Restarts a shard, or the catalog (shard 0), from the copy on {@code server} and any other that still answers.
      *
      * @param confirm accept the risk; without it the request is refused, with a message that states the risk
      */

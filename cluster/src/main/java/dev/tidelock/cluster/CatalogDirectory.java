@@ -1,0 +1,57 @@
+package dev.tidelock.cluster;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.shard.Leaders;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
+record CatalogDirectory(CatalogView view, Leaders leaders, Follower follower) implements Directory {
+    @Override
+    public @Nullable Route port(String connector, String port) {
+        Layout.PortPlace found = places(connector).get(port);
+        return found == null ? null : new Route(found.place().shard(), found.operation());
+    }
+
+    @Override
+    public List<String> ports(String connector) {
+        return List.copyOf(places(connector).keySet());
+    }
+
+    private Map<String, Layout.PortPlace> places(String connector) {
+        Deployment deployment = view.get().deployed(connector);
+        return deployment == null ? Map.of() : deployment.layout().ports();
+    }
+
+    @Override
+    public @Nullable Server leader(int shard) {
+        String leader = leaders.leader(shard);
+        return leader == null ? null : view.get().server(leader);
+    }
+
+    @Override
+    public List<Server> copies(int shard) {
+        Catalog catalog = view.get();
+        return catalog.copies(shard).stream()
+                .map(catalog::server)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public void doubt(int shard) {
+        leaders.doubt(shard);
+    }
+
+    @Override
+    public CompletableFuture<Void> refresh() {
+        return follower.refresh();
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tidelock.cluster;
+
+import com.google.common.io.Closer;
+import dev.tidelock.cluster.admin.AdminDesk;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Services;
+import dev.tidelock.cluster.shard.Copies;
+import dev.tidelock.cluster.shard.Gauges;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.cluster.shard.Orders;
+import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.shard.Regrouping;
+import dev.tidelock.cluster.shard.Steward;
+import dev.tidelock.cluster.shard.Tally;
+import dev.tidelock.cluster.shard.Taps;
+import dev.tidelock.replication.Replication;
+import dev.tidelock.replication.Transport;
+import dev.tidelock.replication.TransportOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a member together. Its pieces are closed in the reverse order of their making. */
+final class RunningMember implements Member {
+    private final Server self;
+    private final Closer pieces;
+    private final Transport transport;
+    private final Services services;
+    private final Copies copies;
+    private final Gauges gauges;
+    private final Steward steward;
+    private final Follower follower;
+    private final Directory directory;
+    private final AdminDesk admin;
+
+    static RunningMember start(MemberConfig config) throws IOException {
+        Closer pieces = Closer.create();
+        try {
+            return new RunningMember(config, pieces);
+        } catch (IOException | RuntimeException e) {
+            pieces.close();
+            throw e;
+        }
+    }
+
+    private RunningMember(MemberConfig config, Closer pieces) throws IOException {
+        this.pieces = pieces;
+        self = config.self();
+        DataFolder folder = new DataFolder(config.dataDirectory(), self.id());
+        pieces.register(folder::close);
+        CatalogView view = new CatalogView(folder.load());
+        transport = Transport.start(new TransportOptions(
+                view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
+        pieces.register(transport::close);
+        Replication replication =
+                Replication.start(transport, folder.groups(), config.timing().replication());
+        pieces.register(replication::close);
+        services = new Services(transport);
+        Calls calls = new Calls(services);
+        pieces.register(calls::close);
+
+        Leaders leaders = new Leaders(transport, view);
+        LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
+        Controller controller = new Controller(config, view, calls, leaderCalls);
+        Tally tally = new Tally();
+        copies = new Copies(transport, replication, view, leaders, tally, controller);
+        gauges = new Gauges(copies, tally);
+        steward = new Steward(config, transport, folder, view, copies, leaders, gauges);
+        follower = new Follower(config, transport, calls, view, leaders, copies);
+        directory = new CatalogDirectory(view, leaders, follower);
+        admin = new AdminDesk(view, follower, calls, leaders, leaderCalls);
+
+        controller.serve();
+        admin.serve(copies);
+        new Orders(copies).serve(calls);
+        new Queries(copies).serve(calls);
+        new Taps(self.id(), copies, calls).serve();
+        new Regrouping(self.id(), copies, view).serve(calls);
+        steward.start();
+        pieces.register(steward::close);
+        follower.start(steward::found);
+    }
+
+    @Override
+    public Server self() {
+        return self;
+    }
+
+    @Override
+    public Directory directory() {
+        return directory;
+    }
+
+    @Override
+    public @Nullable Leadership leadership(int shard) {
+        return copies.host(shard);
+    }
+
+    @Override
+    public Service service(String name, Service.Handler handler) {
+        return services.serve("application/" + name, handler);
+    }
+
+    @Override
+    public ClusterAdmin admin() {
+        return admin;
+    }
+
+    @Override
+    public Health health() {
+        return steward.health();
+    }
+
+    @Override
+    public List<Reading> readings() {
+        return gauges.readings();
+    }
+
+    @Override
+    public CompletableFuture<String> stopped() {
+        return follower.turnedAway().copy();
+    }
+
+    /** Stops without a word to the other servers, as a crash does. */
+    void halt() {
+        transport.close();
+        close();
+    }
+
+    @Override
+    public synchronized void close() {
+        try {
+            pieces.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tidelock.cluster.admin;
+
+import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Why;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Copies;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Leaders;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Takes an operator's requests at this server. Changes go to the catalog's leader; questions go to the shards. */
+public final class AdminDesk implements ClusterAdmin {
+    private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
+    private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
+
+    private final CatalogView view;
+    private final Follower follower;
+    private final Calls calls;
+    private final Leaders leaders;
+    private final LeaderCalls leaderCalls;
+    private final Inspector inspector;
+    private final DeployCheck deployCheck = new DeployCheck();
+
+    public AdminDesk(CatalogView view, Follower follower, Calls calls, Leaders leaders, LeaderCalls leaderCalls) {
+        this.view = view;
+        this.follower = follower;
+        this.calls = calls;
+        this.leaders = leaders;
+        this.leaderCalls = leaderCalls;
+        inspector = new Inspector(calls, leaderCalls, leaders);
+    }
+
+    public void serve(Copies copies) {
+        inspector.serve(copies);
+    }
+
+    @Override
+    public Deploy.Reply deploy(Deploy request) {
+        return change(Controller.DEPLOY, deployCheck.check(request), DEPLOY_PATIENCE);
+    }
+
+    @Override
+    public Undeploy.Reply undeploy(Undeploy request) {
+        DeployCheck.requireName(request.name());
+        return change(Controller.UNDEPLOY, request, DEPLOY_PATIENCE);
+    }
+
+    @Override
+    public Membership.Reply drain(Membership.Drain request) {
+        return change(Controller.DRAIN, request, DRAIN_PATIENCE);
+    }
+
+    @Override
+    public Membership.Reply remove(Membership.Remove request) {
+        return change(Controller.REMOVE, request, DRAIN_PATIENCE);
+    }
+
+    @Override
+    public Membership.Reply recover(Membership.Recover request) {
+        fresh();
+        return new Recovery(view, follower, calls, leaderCalls).recover(request);
+    }
+
+    @Override
+    public Status.Reply status(Status request) {
+        Catalog catalog = fresh();
+        List<Deployment> deployments = request.connector() == null
+                ? catalog.deployments().stream()
+                        .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
+                        .toList()
+                : List.of(catalog.requireDeployed(request.connector()));
+        List<String> servers = Stream.concat(
+                        catalog.members().stream().map(enrolment -> enrolment.server().id()),
+                        catalog.copies(Shard.CATALOG).stream())
+                .distinct()
+                .toList();
+        return Census.take(catalog, calls, servers, !deployments.isEmpty()).status(deployments);
+    }
+
+    @Override
+    public Why.Reply why(Why request) {
+        String port = request.port();
+        int slash = port == null ? -1 : port.indexOf('/');
+        if (slash < 0) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST, "a port is written CONNECTOR/PORT, not '" + port + "'");
+        }
+        Catalog catalog = fresh();
+        Deployment deployment = catalog.requireDeployed(port.substring(0, slash));
+        Inquiry inquiry = new Inquiry(catalog, deployment, calls, leaderCalls, leaders);
+        return new Why.Reply(port, inquiry.causes(port.substring(slash + 1)));
+    }
+
+    @Override
+    public Inspect.Reply inspect(Inspect request) {
+        return inspector.inspect(fresh().requireDeployed(request.connector()), request.limit());
+    }
+
+    @Override
+    public Describe.Reply describe(Describe request) {
+        Catalog catalog = fresh();
+        return inspector.describe(catalog, catalog.requireDeployed(request.connector()));
+    }
+
+    @Override
+    public Runnable trace(Trace request, Consumer<Trace.Step> listener) {
+        String connector = fresh().requireDeployed(request.connector()).name();
+        return new Tracer(connector, view, calls, leaderCalls, listener).start();
+    }
+
+    /** Refreshes the view afterwards, so that this server routes by the change as soon as it has answered. */
+    private <Q, R> R change(Method<Q, R> method, Q request, Duration patience) {
+        R reply = leaderCalls.call(Shard.CATALOG, method, request, patience);
+        fresh();
+        return reply;
+    }
+
+    private Catalog fresh() {
+        if (!view.known()) {
+            throw Waiting.unavailable("this server has not found its cluster yet: it waits for the founding servers");
+        }
+        Waiting.result(follower.refresh());
+        return view.get();
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tidelock.cluster.admin;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.api.Port;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.shard.CopyReport;
+import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.model.Connector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster at one moment, from asking the servers themselves. It needs no leader, not even the catalog's. */
+final class Census {
+    private record BufferName(long deployment, String name) {}
+
+    private final Catalog catalog;
+    private final Map<String, Queries.Survey> surveys;
+    private final Map<Integer, Map<String, CopyReport>> reports = new HashMap<>();
+    private final Map<BufferName, Long> fills = new HashMap<>();
+    private final List<Enrolment> members;
+
+    private Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
+        this.catalog = catalog;
+        this.surveys = surveys;
+        members = catalog.members();
+        surveys.forEach((server, survey) -> {
+            survey.copies().forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
+                    .put(server, copy));
+            survey.fills().forEach(fill -> fills.put(new BufferName(fill.deployment(), fill.buffer()), fill.items()));
+        });
+    }
+
+    static Census take(Catalog catalog, Calls calls, Collection<String> servers, boolean withFills) {
+        // Only a silent server makes it wait this long. The rest is for dialling many servers for the first time.
+        Duration timeout = Duration.ofMillis(1000 + 4L * servers.size());
+        return new Census(
+                catalog, calls.answers(servers, server -> calls.call(server, Queries.SURVEY, withFills, timeout)));
+    }
+
+    Status.Reply status(List<Deployment> deployments) {
+        Map<Integer, Status.ShardStatus> shards = new HashMap<>();
+        catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
+        // A server whose shard is still to be made counts as one that is not available.
+        int unmade = Math.max(catalog.serversWithoutShard().size(), catalog.dataShards().isEmpty() ? 1 : 0);
+        long waiting = shards.values().stream().filter(shard -> shard.waitingFor() != null).count();
+        long leaderless = shards.values().stream().filter(shard -> shard.leader() == null).count();
+        return new Status.Reply(
+                members.stream()
+                        .sorted(Comparator.comparing(Enrolment::server, Server.IN_ORDER))
+                        .map(this::status)
+                        .toList(),
+                unmade + (int) waiting,
+                unmade + (int) leaderless,
+                Objects.requireNonNull(shards.get(Shard.CATALOG)),
+                catalog.dataShards().stream().map(shard -> shards.get(shard.id())).toList(),
+                deployments.stream().map(this::status).toList());
+    }
+
+    /** The copies that answered, by server. */
+    Map<String, CopyReport> copies(int shard) {
+        return reports.getOrDefault(shard, Map.of());
+    }
+
+    /** A leader whose term another copy has left behind is one no longer. */
+    Optional<String> leader(int shard) {
+        Map<String, CopyReport> copies = copies(shard);
+        return copies.entrySet().stream()
+                .filter(copy -> copy.getValue().leading())
+                .max(Comparator.comparingLong(copy -> copy.getValue().term()))
+                .filter(copy -> hasFollowing(copy.getValue(), copies))
+                .map(Map.Entry::getKey);
+    }
+
+    private static boolean hasFollowing(CopyReport leader, Map<String, CopyReport> copies) {
+        long deserters = leader.members().stream()
+                .filter(member -> copies.get(member) instanceof CopyReport copy && copy.term() > leader.term())
+                .count();
+        return 2 * deserters < leader.members().size();
+    }
+
+    private Status.ServerStatus status(Enrolment enrolment) {
+        Server server = enrolment.server();
+        return new Status.ServerStatus(
+                server.id(),
+                server.site(),
+                server.machine(),
+                server.address(),
+                server.http(),
+                surveys.containsKey(server.id()),
+                enrolment.state().name().toLowerCase(Locale.ROOT));
+    }
+
+    private Status.ShardStatus status(Shard shard) {
+        String leader = leader(shard.id()).orElse(null);
+        List<String> needs = needs(shard, leader);
+        return new Status.ShardStatus(
+                shard.id(), leader, shard.copies(), needs.isEmpty() ? null : String.join("; ", needs));
+    }
+
+    private List<String> needs(Shard shard, @Nullable String leader) {
+        Map<String, CopyReport> copies = copies(shard.id());
+        CopyReport lead = leader == null ? null : copies.get(leader);
+        List<String> needs = new ArrayList<>();
+        for (String server : shard.copies()) {
+            CopyReport copy = copies.get(server);
+            if (!surveys.containsKey(server)) {
+                needs.add("server " + server + ", which does not answer");
+            } else if (copy == null) {
+                needs.add("the copy on " + server + " to start");
+            } else if (copy.waitingFor() != null) {
+                needs.add("the copy on " + server + ", which waits for " + copy.waitingFor());
+            } else if (lead != null && lead.lagging().contains(server)) {
+                needs.add("the copy on " + server + " to catch up");
+            }
+        }
+        if (shard.moving()) {
+            needs.add("its move to " + String.join(", ", shard.target()));
+        } else if (shard.copies().size() < Math.min(Shard.COPIES, members.size())) {
+            needs.add("more copies");
+        }
+        String preferred = shard.copies().getFirst();
+        if (needs.isEmpty() && lead == null) {
+            needs.add("an election");
+        } else if (needs.isEmpty() && lead != null && !lead.used() && !preferred.equals(leader)) {
+            // A new cluster is not ready before this, or its first clients would meet the handover.
+            needs.add("server " + preferred + " to take the lead");
+        }
+        return needs;
+    }
+
+    private Status.ConnectorStatus status(Deployment deployment) {
+        Layout layout = deployment.layout();
+        List<Port> ports = layout.ports().entrySet().stream()
+                .filter(port -> !port.getKey().equals(Connector.DEAD_LETTER))
+                .map(port -> Port.of(port.getKey(), port.getValue().operation()))
+                .toList();
+        Stream<Status.FragmentStatus> fragments = layout.fragments().stream().map(fragment -> {
+            int shard = fragment.place().shard();
+            return new Status.FragmentStatus(
+                    fragment.nodes(),
+                    leader(shard).orElse(null),
+                    catalog.copies(shard),
+                    fragment.place().region(),
+                    shard);
+        });
+        Stream<Status.BufferStatus> buffers = layout.buffers().stream()
+                .map(buffer -> new Status.BufferStatus(
+                        buffer.name(), fills.get(new BufferName(layout.id(), buffer.name())), buffer.capacity()));
+        return new Status.ConnectorStatus(
+                deployment.name(), deployment.stage().word(), ports, fragments.toList(), buffers.toList());
+    }
+}

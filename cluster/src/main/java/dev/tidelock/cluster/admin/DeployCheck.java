@@ -1,0 +1,59 @@
+package dev.tidelock.cluster.admin;
+
+import com.google.common.hash.Hashing;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.compiler.ConnectorCheck;
+import dev.tidelock.compiler.PlanException;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Json;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a deploy at the server that received it, so that the catalog's leader is spared the work. */
+final class DeployCheck {
+    private static final int NAME_LENGTH = 128;
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0," + (NAME_LENGTH - 1) + "}");
+
+    Controller.Checked check(Deploy request) {
+        requireName(request.name());
+        if (request.connector() == null || request.placement().stream().anyMatch(Objects::isNull)) {
+            throw bad("a deploy needs a connector, and each of its placement rules must be an object");
+        }
+        try {
+            ConnectorCheck.validate(request.connector());
+        } catch (PlanException e) {
+            throw bad(String.valueOf(e.getMessage()));
+        }
+        String meaning = digest(withoutOrigins(request.connector()));
+        return new Controller.Checked(request, digest(List.of(meaning, request.placement())));
+    }
+
+    static void requireName(@Nullable String name) {
+        if (name == null || !NAME.matcher(name).matches()) {
+            throw bad("a connector's name has 1 to " + NAME_LENGTH + " ASCII letters, digits, '_', '-' and '.',"
+                    + " and does not start with '-' or '.'");
+        }
+    }
+
+    /** The same text in another folder, or with a comment added, is the same connector. */
+    private static Connector withoutOrigins(Connector connector) {
+        return new Connector(
+                connector.nodes(),
+                connector.ports(),
+                connector.channels().stream()
+                        .map(channel -> new Connector.Channel(channel.primitive(), channel.inputs(), channel.outputs(), ""))
+                        .toList());
+    }
+
+    private static String digest(Object value) {
+        return Hashing.sha256().hashBytes(Json.write(value).toByteArray()).toString();
+    }
+
+    private static ClusterException bad(String message) {
+        return new ClusterException(ClusterException.Kind.BAD_REQUEST, message);
+    }
+}

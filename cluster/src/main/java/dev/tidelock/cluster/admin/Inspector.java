@@ -1,0 +1,202 @@
+package dev.tidelock.cluster.admin;
+
+import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.Port;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogMachine;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Copies;
+import dev.tidelock.cluster.shard.Copy;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.engine.PartReport.EndReport;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tidelock.cluster.ClusterException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Looks inside a deployed connector, for {@code inspect} and {@code describe}. Silent shards are left out. */
+final class Inspector {
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final int DEFAULT_ITEMS = 20;
+    private static final int MAX_ITEMS = 10_000;
+
+    /** Asks any copy of the catalog for the definition of a layout. */
+    private static final Method<Long, Definition> DEFINITION = new Method<>("definition", Long.class, Definition.class);
+
+    private record EndName(End.Kind kind, String name) {}
+
+    private final Calls calls;
+    private final LeaderCalls leaderCalls;
+    private final Leaders leaders;
+    // A console asks again every second, and a layout's definition never changes.
+    private final Cache<Long, Definition> definitions = CacheBuilder.newBuilder()
+            .maximumSize(4)
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build();
+
+    Inspector(Calls calls, LeaderCalls leaderCalls, Leaders leaders) {
+        this.calls = calls;
+        this.leaderCalls = leaderCalls;
+        this.leaders = leaders;
+    }
+
+    void serve(Copies copies) {
+        calls.serve(DEFINITION, layout -> {
+            if (copies.get(Shard.CATALOG) instanceof Copy copy
+                    && copy.catalog() instanceof CatalogMachine machine
+                    && machine.definition(layout) instanceof Definition definition) {
+                return definition;
+            }
+            throw Waiting.unavailable("this copy of the catalog does not have the connector");
+        });
+    }
+
+    Inspect.Reply inspect(Deployment deployment, int limit) {
+        if (limit < 0 || limit > MAX_ITEMS) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST, "the limit is " + limit + ", and must be 0 to " + MAX_ITEMS);
+        }
+        Layout layout = deployment.layout();
+        Map<Integer, Queries.Ends> parts = ends(layout);
+        Map<EndReport, Integer> filled = new HashMap<>();
+        parts.forEach((shard, part) -> part.all().stream()
+                .filter(end -> end.kind() == End.Kind.POP && end.waiting() > 0)
+                .forEach(end -> filled.put(end, shard)));
+        Map<EndReport, Queries.Items> items = calls.answers(filled.keySet(), end -> {
+            int shard = filled.getOrDefault(end, -1);
+            var request = new Queries.ItemsOf(
+                    new Queries.PartOf(shard, layout.id()), end.name(), limit == 0 ? DEFAULT_ITEMS : limit);
+            return leaderCalls.call(shard, Queries.ITEMS, request, PATIENCE);
+        });
+        List<Inspect.BufferContent> buffers = all(parts)
+                .filter(end -> end.kind() == End.Kind.POP)
+                .map(end -> content(end, items.getOrDefault(end, new Queries.Items(List.of()))))
+                .toList();
+        return new Inspect.Reply(
+                deployment.name(),
+                buffers.stream().filter(buffer -> !holdsDeadLetters(buffer)).toList(),
+                deadLetters(buffers.stream().filter(Inspector::holdsDeadLetters).toList()),
+                all(parts).filter(end -> end.kind().port()).map(Inspector::clients).toList(),
+                layout.shards().stream()
+                        .filter(shard -> !parts.containsKey(shard))
+                        .map(shard -> "shard " + shard + ", last led by " + leaders.lastKnown(shard))
+                        .toList());
+    }
+
+    Describe.Reply describe(Catalog catalog, Deployment deployment) {
+        Definition definition = definition(catalog, deployment.layout());
+        Connector connector = definition.connector();
+        List<Describe.Node> nodes = IntStream.range(0, connector.nodes().size())
+                .mapToObj(node -> {
+                    Plan.Place place = definition.plan().nodes().get(node);
+                    return new Describe.Node(
+                            connector.nodes().get(node), place.region(), place.shard(), leaders.leader(place.shard()));
+                })
+                .toList();
+        Map<EndName, Integer> endNodes = endNodes(definition);
+        List<Describe.Flow> flows = all(ends(deployment.layout()))
+                .map(end -> new Describe.Flow(
+                        end.kind().name().toLowerCase(Locale.ROOT),
+                        end.name(),
+                        end.region(),
+                        endNodes.getOrDefault(new EndName(end.kind(), end.name()), End.NO_NODE),
+                        end.flowed(),
+                        end.waiting(),
+                        end.capacity()))
+                .toList();
+        return new Describe.Reply(deployment.name(), connector, nodes, flows);
+    }
+
+    private Definition definition(Catalog catalog, Layout layout) {
+        Definition known = definitions.getIfPresent(layout.id());
+        for (String server : known == null ? catalog.copies(Shard.CATALOG) : List.<String>of()) {
+            try {
+                known = calls.call(server, DEFINITION, layout.id(), PATIENCE);
+                definitions.put(layout.id(), known);
+                break;
+            } catch (ClusterException e) {
+                // The next copy may answer.
+            }
+        }
+        if (known == null) {
+            throw Waiting.unavailable("no copy of the catalog answered with the connector's definition");
+        }
+        return known;
+    }
+
+    /** A fragment numbers its own nodes; this gives each end's node as the connector numbers it. */
+    private static Map<EndName, Integer> endNodes(Definition definition) {
+        Map<String, Integer> indices = new HashMap<>();
+        List<String> names = definition.connector().nodes();
+        IntStream.range(0, names.size()).forEach(node -> indices.put(names.get(node), node));
+        Map<EndName, Integer> nodes = new HashMap<>();
+        definition.plan().parts().stream()
+                .flatMap(part -> part.fragments().stream())
+                .forEach(fragment -> fragment.ends().stream()
+                        .filter(end -> end.node() != End.NO_NODE)
+                        .forEach(end -> nodes.put(
+                                new EndName(end.kind(), end.name()),
+                                indices.getOrDefault(fragment.nodes().get(end.node()), End.NO_NODE))));
+        definition.connector().ports().forEach(port -> nodes.put(
+                new EndName(port.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port.name()), port.node()));
+        return nodes;
+    }
+
+    private Map<Integer, Queries.Ends> ends(Layout layout) {
+        return calls.answers(
+                layout.shards(),
+                shard -> leaderCalls.call(shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), PATIENCE));
+    }
+
+    private static Stream<EndReport> all(Map<Integer, Queries.Ends> parts) {
+        return parts.values().stream().flatMap(part -> part.all().stream());
+    }
+
+    private static Inspect.BufferContent content(EndReport end, Queries.Items items) {
+        return new Inspect.BufferContent(
+                end.name(), end.waiting(), end.capacity(), items.all().stream().map(Inspect.Item::new).toList());
+    }
+
+    private static boolean holdsDeadLetters(Inspect.BufferContent buffer) {
+        return buffer.name().startsWith(Connector.DEAD_LETTER);
+    }
+
+    /** Each fragment that can fail has a buffer of its own for them. */
+    private static Inspect.BufferContent deadLetters(List<Inspect.BufferContent> buffers) {
+        return new Inspect.BufferContent(
+                Connector.DEAD_LETTER,
+                buffers.stream().mapToLong(Inspect.BufferContent::fill).sum(),
+                (int) Math.min(Integer.MAX_VALUE, buffers.stream().mapToLong(Inspect.BufferContent::capacity).sum()),
+                buffers.stream().flatMap(buffer -> buffer.items().stream()).toList());
+    }
+
+    private static Inspect.PortClients clients(EndReport end) {
+        Port port = Port.of(end.name(), end.kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE);
+        return new Inspect.PortClients(
+                port.name(),
+                port.operation(),
+                end.clients().stream()
+                        .map(client -> new Inspect.Client(
+                                client.client(), client.done(), client.nextSeq(), client.waiting(), client.keptBytes()))
+                        .toList());
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tidelock.cluster.admin;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Regrouping;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operator's way out for a group that waits for copies which are gone for good. */
+final class Recovery {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private final CatalogView view;
+    private final Follower follower;
+    private final Calls calls;
+    private final LeaderCalls leaders;
+
+    Recovery(CatalogView view, Follower follower, Calls calls, LeaderCalls leaders) {
+        this.view = view;
+        this.follower = follower;
+        this.calls = calls;
+        this.leaders = leaders;
+    }
+
+    Membership.Reply recover(Membership.Recover request) {
+        int id = request.shard();
+        String label = Shard.label(id);
+        List<String> everyone = view.get().members().stream()
+                .map(enrolment -> enrolment.server().id())
+                .toList();
+        if (id == Shard.CATALOG) {
+            follower.fetchFrom(everyone, Duration.ofSeconds(3));
+        }
+        Catalog catalog = view.get();
+        Shard shard = catalog.shards().get(id);
+        if (shard == null) {
+            throw new ClusterException(ClusterException.Kind.NOT_FOUND, "the cluster has no shard " + id);
+        }
+        catalog.requireServer(request.server());
+        Census census = Census.take(catalog, calls, everyone, false);
+        List<String> survivors = shard.copies().stream()
+                .filter(census.copies(id)::containsKey)
+                .toList();
+        List<String> lost =
+                shard.copies().stream().filter(server -> !survivors.contains(server)).toList();
+        // A repeat finds a leader that the first attempt brought about, and must still record it.
+        boolean forced = census.leader(id)
+                .map(census.copies(id)::get)
+                .filter(report -> !lost.isEmpty() && survivors.containsAll(report.members()))
+                .isPresent();
+        if (!forced && census.leader(id).isPresent()) {
+            throw refuse(label + " has a leader, and repairs itself");
+        }
+        if (!survivors.contains(request.server())) {
+            throw refuse("no copy of " + label + " answers on server " + request.server() + "; its copies are on "
+                    + String.join(", ", shard.copies()));
+        }
+        if (lost.isEmpty()) {
+            throw refuse("every copy of " + label + " answers, so none is lost; `status` says what it waits for");
+        }
+        if (id != Shard.CATALOG && census.leader(Shard.CATALOG).isEmpty()) {
+            throw refuse("the catalog has no leader; recover it first, as shard 0");
+        }
+        if (!request.confirm()) {
+            throw refuse("recovering " + label + " gives up its copies on " + String.join(", ", lost)
+                    + ". What only they saved is lost: acknowledged items may vanish or be delivered twice."
+                    + " Those servers must never start again with their old data. Confirm to go on");
+        }
+
+        LOG.warn("Recovering {} from {}, giving up {}", label, survivors, lost);
+        var force = new Regrouping.Force(id, survivors);
+        if (!forced) {
+            calls.all(survivors, server -> calls.call(server, Regrouping.FORCE, force, PATIENCE));
+        }
+        if (id == Shard.CATALOG) {
+            leaders.call(Shard.CATALOG, Controller.REWRITE, catalog, PATIENCE);
+        }
+        leaders.call(Shard.CATALOG, Controller.FORCED, force, PATIENCE);
+        return new Membership.Reply(
+                request.server(), label + " runs on " + String.join(", ", survivors) + ", and gets new copies by itself");
+    }
+
+    private static ClusterException refuse(String message) {
+        return new ClusterException(ClusterException.Kind.REFUSED, message);
+    }
+}

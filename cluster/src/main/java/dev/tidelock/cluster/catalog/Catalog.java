@@ -1,0 +1,117 @@
+package dev.tidelock.cluster.catalog;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Server;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every server knows of the cluster, as of one version. A delta has the same form, with only the changed rows.
+ *
+ * @param clusterId chosen at random by the first leader
+ */
+public record Catalog(
+        int format,
+        String clusterId,
+        long version,
+        Table<String, Enrolment> servers,
+        Table<Integer, Shard> shards,
+        Table<String, Deployment> deployments) {
+    public static final int FORMAT = 1;
+    public static final Catalog EMPTY = new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Table.empty());
+
+    public Catalog {
+        if (format != FORMAT) {
+            throw new UnknownFormatException("the catalog", format, FORMAT);
+        }
+    }
+
+    /** The rows that changed after {@code earlier}. */
+    public Catalog since(long earlier) {
+        return new Catalog(
+                format, clusterId, version, servers.since(earlier), shards.since(earlier), deployments.since(earlier));
+    }
+
+    /** Applies a delta that was taken since this version or an earlier one. */
+    public Catalog merge(Catalog delta) {
+        if (delta.version <= version) {
+            return this;
+        }
+        return new Catalog(
+                format,
+                delta.clusterId,
+                delta.version,
+                servers.merge(delta.servers),
+                shards.merge(delta.shards),
+                deployments.merge(delta.deployments));
+    }
+
+    /** A delta that rewrites every row at {@code later}. */
+    public Catalog rewrittenAt(long later) {
+        return new Catalog(
+                format, clusterId, later, servers.stamped(later), shards.stamped(later), deployments.stamped(later));
+    }
+
+    public @Nullable Server server(String id) {
+        Enrolment enrolment = servers.get(id);
+        return enrolment == null ? null : enrolment.server();
+    }
+
+    /** The servers that have not been removed. */
+    public List<Enrolment> members() {
+        return servers.stream()
+                .filter(enrolment -> enrolment.state() != Enrolment.State.REMOVED)
+                .toList();
+    }
+
+    /** Every shard but the catalog's own. */
+    public List<Shard> dataShards() {
+        return shards.stream().filter(shard -> shard.id() != Shard.CATALOG).toList();
+    }
+
+    /** The active servers for which no shard has been made yet. */
+    public List<Server> serversWithoutShard() {
+        var homes = shards.stream()
+                .filter(shard -> !shard.siteDurable())
+                .map(Shard::home)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        return servers.stream()
+                .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
+                .map(Enrolment::server)
+                .filter(server -> !homes.contains(server.id()))
+                .toList();
+    }
+
+    /** Empty if there is no such shard. */
+    public List<String> copies(int shard) {
+        Shard found = shards.get(shard);
+        return found == null ? List.of() : found.copies();
+    }
+
+    /** The connector of that name, unless it was never deployed or has been undeployed. */
+    public @Nullable Deployment deployed(String name) {
+        Deployment deployment = deployments.get(name);
+        return deployment == null || deployment.stage() == Deployment.Stage.STOPPED ? null : deployment;
+    }
+
+    /** As {@link #deployed}, for a name that a user gave. */
+    public Deployment requireDeployed(@Nullable String name) {
+        Deployment deployment = name == null ? null : deployed(name);
+        if (deployment == null) {
+            throw new ClusterException(ClusterException.Kind.NOT_FOUND, "no connector named '" + name + "' is deployed");
+        }
+        return deployment;
+    }
+
+    /** The server that a user named. */
+    public Enrolment requireServer(@Nullable String id) {
+        Enrolment enrolment = id == null ? null : servers.get(id);
+        if (enrolment == null) {
+            throw new ClusterException(ClusterException.Kind.NOT_FOUND, "the cluster has no server '" + id + "'");
+        }
+        return enrolment;
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidelock.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.replication.StateMachine;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One of the catalog's own copies: the catalog, and the definitions of the layouts that it names. */
+public final class CatalogMachine implements StateMachine {
+    /** A log record, or a snapshot. Definitions are packed, by the id of their layout. */
+    public record Entry(Catalog delta, Map<Long, ByteString> definitions) {}
+
+    /** Hears of this copy's terms as leader, on the apply thread. */
+    public interface Leading {
+        void began(CatalogMachine machine, long term);
+
+        void ended();
+    }
+
+    private final CatalogView view;
+    private final Leading leading;
+    private final Map<Long, ByteString> definitions = new ConcurrentHashMap<>();
+    private volatile Catalog catalog = Catalog.EMPTY;
+
+    public CatalogMachine(CatalogView view, Leading leading) {
+        this.view = view;
+        this.leading = leading;
+    }
+
+    /** As committed. */
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public @Nullable Definition definition(long layout) {
+        ByteString packed = definitions.get(layout);
+        return packed == null ? null : Codec.unpack(packed, Definition.class);
+    }
+
+    @Override
+    public void apply(ByteBuffer record) {
+        add(catalog, Codec.read(ByteString.copyFrom(record), Entry.class));
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        Entry whole = new Entry(catalog, Map.copyOf(definitions));
+        return output -> Codec.write(whole).writeTo(output);
+    }
+
+    @Override
+    public void restore(InputStream snapshot) throws IOException {
+        add(Catalog.EMPTY, Codec.read(ByteString.readFrom(snapshot), Entry.class));
+    }
+
+    private void add(Catalog base, Entry entry) {
+        Catalog next = base.merge(entry.delta());
+        definitions.putAll(entry.definitions());
+        if (!entry.delta().deployments().rows().isEmpty()) {
+            definitions.keySet().retainAll(layoutsInUse(next));
+        }
+        catalog = next;
+        view.adopt(next);
+    }
+
+    private static Set<Long> layoutsInUse(Catalog catalog) {
+        Set<Long> used = new HashSet<>();
+        catalog.deployments().stream()
+                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
+                .forEach(deployment -> {
+                    used.add(deployment.layout().id());
+                    if (deployment.other() != null) {
+                        used.add(deployment.other().id());
+                    }
+                });
+        return used;
+    }
+
+    @Override
+    public void becameLeader(long term) {
+        leading.began(this, term);
+    }
+
+    @Override
+    public void steppedDown() {
+        leading.ended();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tidelock.cluster.catalog;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The latest committed catalog that this server has heard of, from whatever source. It only moves forward. */
+public final class CatalogView {
+    private record Span(long from, long to) {}
+
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    // Most followers ask for the same span, and a thousand may do so at once.
+    private final ConcurrentMap<Span, ByteString> deltas = CacheBuilder.newBuilder()
+            .maximumSize(16)
+            .<Span, ByteString>build()
+            .asMap();
+    private volatile Catalog catalog;
+    private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
+    private volatile boolean confirmed;
+
+    public CatalogView(Catalog stored) {
+        catalog = stored;
+    }
+
+    /** {@link Catalog#EMPTY} until this server has found its cluster. */
+    public Catalog get() {
+        return catalog;
+    }
+
+    public boolean known() {
+        return catalog.version() > 0;
+    }
+
+    /** Whether the catalog's leader has answered since this server started. Until then the view may be very old. */
+    public boolean confirmed() {
+        return confirmed;
+    }
+
+    public void confirm() {
+        confirmed = true;
+    }
+
+    /** The listener must not block. */
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Waits for a version after {@code version}, or until the patience is spent. */
+    public void awaitAfter(long version, Duration patience) {
+        Deadline deadline = Deadline.after(patience);
+        for (var next = changed; catalog.version() <= version && !deadline.passed(); next = changed) {
+            Waiting.done(next, deadline.left());
+        }
+    }
+
+    /** What a server at {@code version} lacks, for its {@link #merge}; empty if nothing. */
+    public ByteString deltaSince(long version) {
+        Catalog now = catalog;
+        return now.version() <= version
+                ? ByteString.EMPTY
+                : deltas.computeIfAbsent(new Span(version, now.version()), _ -> Codec.pack(now.since(version)));
+    }
+
+    public void merge(ByteString delta) {
+        if (!delta.isEmpty()) {
+            adopt(catalog.merge(Codec.unpack(delta, Catalog.class)));
+        }
+    }
+
+    /** Takes a whole catalog, if it is later and of the same cluster. */
+    void adopt(Catalog next) {
+        CompletableFuture<Void> woken;
+        synchronized (this) {
+            if (next.version() <= catalog.version()
+                    || (known() && !next.clusterId().equals(catalog.clusterId()))) {
+                return;
+            }
+            catalog = next;
+            woken = changed;
+            changed = new CompletableFuture<>();
+        }
+        listeners.forEach(Runnable::run);
+        woken.complete(null);
+    }
+}

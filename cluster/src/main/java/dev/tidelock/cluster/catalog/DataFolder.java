@@ -1,0 +1,95 @@
+package dev.tidelock.cluster.catalog;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.rpc.Codec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's folder, locked while it runs: its view of the catalog, and a folder for its Raft groups. */
+public final class DataFolder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+    private static final String VIEW = "catalog.json.gz";
+
+    private record Stored(String server, Catalog catalog) {}
+
+    private final Path directory;
+    private final String server;
+    private final FileChannel lock;
+
+    public DataFolder(Path directory, String server) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.server = server;
+        lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        if (!tryLock()) {
+            lock.close();
+            throw new IOException("another server is using the data folder " + directory);
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException e) {
+            return false;
+        }
+    }
+
+    public Path groups() {
+        return directory.resolve("groups");
+    }
+
+    /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */
+    public Catalog load() throws IOException {
+        Path file = directory.resolve(VIEW);
+        if (!Files.exists(file)) {
+            return Catalog.EMPTY;
+        }
+        Stored stored;
+        try {
+            stored = Codec.unpack(ByteString.copyFrom(Files.readAllBytes(file)), Stored.class);
+        } catch (UncheckedIOException e) {
+            if (Throwables.getRootCause(e) instanceof UnknownFormatException format) {
+                throw new IOException(file + ": " + format.getMessage(), e);
+            }
+            LOG.warn("{} is damaged, and will be learned again: {}", file, e.getMessage());
+            return Catalog.EMPTY;
+        }
+        if (!stored.server().equals(server)) {
+            throw new IOException(
+                    "the data folder " + directory + " belongs to server " + stored.server() + ", not " + server);
+        }
+        return stored.catalog();
+    }
+
+    public void save(Catalog catalog) throws IOException {
+        Path draft = directory.resolve(VIEW + ".new");
+        Files.write(draft, Codec.pack(new Stored(server, catalog)).toByteArray(), CREATE, TRUNCATE_EXISTING, SYNC);
+        Files.move(draft, directory.resolve(VIEW), StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel folder = FileChannel.open(directory, READ)) {
+            folder.force(true);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            lock.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tidelock.cluster.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connector's row in the catalog. The stage says what is left to do, so that any leader of the catalog can go on.
+ *
+ * <pre>
+ * deploy    (none), STOPPED -> INSTALLING -> RETIRING -> RUNNING
+ * change    RUNNING -> FREEZING -> REPLACING -> RETIRING -> RUNNING
+ * undeploy  RUNNING -> STOPPING -> STOPPED, or RUNNING -> FORCING -> DISCARDING -> STOPPED
+ * refusal   FREEZING, STOPPING, FORCING -> THAWING -> RUNNING
+ * </pre>
+ *
+ * @param layout the one to which clients are sent
+ * @param other while freezing, the layout to come; while installing, replacing or retiring, the one before
+ */
+public record Deployment(
+        String name, Stage stage, Layout layout, @Nullable Layout other) {
+    /** What is being done to the connector's parts. */
+    public enum Stage {
+        /** Starts with only the clients' outcomes of the layout before, if there was one. */
+        INSTALLING("installing"),
+        RUNNING("running"),
+        FREEZING("changing"),
+        /** Starts with all that the layout before held. */
+        REPLACING("changing"),
+        RETIRING("running"),
+        THAWING("changing"),
+        STOPPING("stopping"),
+        FORCING("stopping"),
+        DISCARDING("stopping"),
+        /** The parts stay, frozen, for their clients' outcomes and marks. */
+        STOPPED("stopped");
+
+        private final String word;
+
+        Stage(String word) {
+            this.word = word;
+        }
+
+        /** As users see it. */
+        public String word() {
+            return word;
+        }
+
+        public boolean settled() {
+            return this == RUNNING || this == STOPPED;
+        }
+    }
+
+    public Deployment at(Stage next) {
+        return new Deployment(name, next, next == Stage.STOPPED ? layout.retired() : layout, null);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tidelock.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.rpc.Codec;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The rows that one record of the catalog's log writes. */
+public final class Edit {
+    private final Catalog base;
+    private final Map<String, Table.Row<Enrolment>> servers = new HashMap<>();
+    private final Map<Integer, Table.Row<Shard>> shards = new HashMap<>();
+    private final Map<String, Table.Row<Deployment>> deployments = new HashMap<>();
+    private final Map<Long, ByteString> definitions = new HashMap<>();
+    private String clusterId;
+
+    public Edit(Catalog base) {
+        this.base = base;
+        this.clusterId = base.clusterId();
+    }
+
+    /** The catalog before this edit. */
+    public Catalog base() {
+        return base;
+    }
+
+    public long version() {
+        return base.version() + 1;
+    }
+
+    public void nameCluster(String id) {
+        clusterId = id;
+    }
+
+    public void put(Enrolment enrolment) {
+        servers.put(enrolment.server().id(), new Table.Row<>(version(), enrolment));
+    }
+
+    public void put(Shard shard) {
+        shards.put(shard.id(), new Table.Row<>(version(), shard));
+    }
+
+    public void put(Deployment deployment) {
+        deployments.put(deployment.name(), new Table.Row<>(version(), deployment));
+    }
+
+    public void put(long layout, Definition definition) {
+        definitions.put(layout, Codec.pack(definition));
+    }
+
+    public boolean isEmpty() {
+        return servers.isEmpty() && shards.isEmpty() && deployments.isEmpty();
+    }
+
+    public CatalogMachine.Entry entry() {
+        return new CatalogMachine.Entry(
+                new Catalog(
+                        Catalog.FORMAT,
+                        clusterId,
+                        version(),
+                        new Table<>(servers),
+                        new Table<>(shards),
+                        new Table<>(deployments)),
+                definitions);
+    }
+}

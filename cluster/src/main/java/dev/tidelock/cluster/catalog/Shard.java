@@ -1,0 +1,69 @@
+package dev.tidelock.cluster.catalog;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Raft group's row in the catalog.
+ *
+ * @param site where it should be led
+ * @param siteDurable whether all its copies must be at {@code site}
+ * @param home the server for which it was made, and to which it returns; null once that has been removed
+ * @param copies server ids, the preferred leader first
+ * @param target the copies that it is moving to; empty if it is at rest
+ * @param joiners every server that was in {@code target} since it was last at rest. A move that was given up may have
+ *     made them members, so they keep their copies until a later move ends.
+ */
+public record Shard(
+        int id,
+        String site,
+        boolean siteDurable,
+        @Nullable String home,
+        List<String> copies,
+        List<String> target,
+        List<String> joiners) {
+    /** The id of the group that holds the catalog. It runs no connector. */
+    public static final int CATALOG = 0;
+
+    public static final int COPIES = 3;
+
+    public static Shard of(int id, String site, boolean siteDurable, @Nullable String home, List<String> copies) {
+        return new Shard(id, site, siteDurable, home, copies, List.of(), List.of());
+    }
+
+    /** How messages name a shard. */
+    public static String label(int id) {
+        return id == CATALOG ? "the catalog" : "shard " + id;
+    }
+
+    public boolean moving() {
+        return !target.isEmpty();
+    }
+
+    /** The copies that it has, or will have after its move. */
+    public List<String> intended() {
+        return moving() ? target : copies;
+    }
+
+    /** The servers that must run a copy. */
+    public List<String> holders() {
+        return Stream.concat(copies.stream(), joiners.stream()).toList();
+    }
+
+    public Shard movingTo(List<String> next) {
+        List<String> joining = Stream.concat(joiners.stream(), next.stream())
+                .distinct()
+                .filter(server -> !copies.contains(server))
+                .toList();
+        return new Shard(id, site, siteDurable, home, copies, next, joining);
+    }
+
+    public Shard restingOn(List<String> next) {
+        return of(id, site, siteDurable, home, next);
+    }
+
+    public Shard withHome(@Nullable String server) {
+        return new Shard(id, site, siteDurable, server, copies, target, joiners);
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.catalog.Shard;
+
+/** Which servers are there just now. */
+interface Attendance {
+    /** For planning as if every server were there. */
+    Attendance EVERYONE = new Attendance() {
+        @Override
+        public boolean present(String server) {
+            return true;
+        }
+
+        @Override
+        public boolean canTake(String server, Shard shard) {
+            return true;
+        }
+    };
+
+    /** Whether the server has been heard lately, or there has been no time to hear it. */
+    boolean present(String server);
+
+    /** Whether a new copy of the shard can start on the server now. */
+    boolean canTake(String server, Shard shard);
+
+    default boolean hasMajority(Shard shard) {
+        return 2 * shard.copies().stream().filter(this::present).count()
+                > shard.copies().size();
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogMachine;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.replication.Group;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the catalog, for one term. Edits are decided one at a time on a catalog that runs ahead of the log, so that
+ * many can wait for their commits together.
+ */
+final class CatalogWriter {
+    private final CatalogMachine machine;
+    private final Supplier<Group> group;
+    private final long term;
+
+    // Guarded by this.
+    private Catalog ahead;
+    private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
+
+    CatalogWriter(CatalogMachine machine, Supplier<Group> group, long term) {
+        this.machine = machine;
+        this.group = group;
+        this.term = term;
+        ahead = machine.catalog();
+    }
+
+    Catalog committed() {
+        return machine.catalog();
+    }
+
+    @Nullable
+    Definition definition(long layout) {
+        return machine.definition(layout);
+    }
+
+    /** Returns once the edit, and all that it saw, has committed. If {@code decide} throws, nothing changes. */
+    void update(Consumer<Edit> decide) {
+        CompletableFuture<Void> saved;
+        synchronized (this) {
+            Edit edit = new Edit(ahead);
+            decide.accept(edit);
+            saved = edit.isEmpty() ? lastAppend : append(edit.entry());
+        }
+        Waiting.result(saved);
+    }
+
+    /** Writes the whole of {@code catalog} over this one, at a version far beyond any that a lost leader gave out. */
+    void rewrite(Catalog catalog) {
+        long beyondLostVersions = 1_000_000;
+        CompletableFuture<Void> saved;
+        synchronized (this) {
+            long version = Math.max(catalog.version(), ahead.version()) + beyondLostVersions;
+            saved = append(new CatalogMachine.Entry(catalog.rewrittenAt(version), Map.of()));
+        }
+        Waiting.result(saved);
+    }
+
+    /** Returns once this server is shown to lead still, so that what it reads next is not out of date. */
+    void confirm() {
+        Waiting.result(append(new byte[0]));
+    }
+
+    private CompletableFuture<Void> append(CatalogMachine.Entry entry) {
+        lastAppend = append(Codec.write(entry).toByteArray());
+        ahead = ahead.merge(entry.delta());
+        return lastAppend;
+    }
+
+    private CompletableFuture<Void> append(byte[] record) {
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        group.get().append(term, record, committed -> {
+            if (committed) {
+                saved.complete(null);
+            } else {
+                saved.completeExceptionally(Waiting.unavailable("the catalog changed leader"));
+            }
+        });
+        return saved;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogMachine;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Copy;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Regrouping;
+import dev.tidelock.replication.Group;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The work of the catalog's leader, while this server is that. All that it has begun is in the catalog, so it keeps
+ * nothing from one term to the next.
+ */
+public final class Controller implements Copy.CatalogDuty {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+    private static final Duration REVIEW_EVERY = Duration.ofMillis(500);
+
+    /**
+     * A deploy that has been checked.
+     *
+     * @param digest of the connector and its rules
+     */
+    public record Checked(Deploy request, String digest) {}
+
+    public static final Method<Checked, Deploy.Reply> DEPLOY = new Method<>("deploy", Checked.class, Deploy.Reply.class);
+    public static final Method<Undeploy, Undeploy.Reply> UNDEPLOY =
+            new Method<>("undeploy", Undeploy.class, Undeploy.Reply.class);
+    public static final Method<Membership.Drain, Membership.Reply> DRAIN =
+            new Method<>("drain", Membership.Drain.class, Membership.Reply.class);
+    public static final Method<Membership.Remove, Membership.Reply> REMOVE =
+            new Method<>("remove-server", Membership.Remove.class, Membership.Reply.class);
+
+    /** Records that a shard has been forced to go on with its survivors. */
+    public static final Method<Regrouping.Force, Boolean> FORCED =
+            new Method<>("forced", Regrouping.Force.class, Boolean.class);
+
+    /** Writes the latest catalog that any server had over a recovered one, which may be older. */
+    public static final Method<Catalog, Boolean> REWRITE = new Method<>("rewrite", Catalog.class, Boolean.class);
+
+    private record Term(
+            CatalogWriter writer, Roster roster, Deployer deployer, Departures departures, ExecutorService threads) {}
+
+    private final MemberConfig config;
+    private final CatalogView view;
+    private final Calls calls;
+    private final LeaderCalls leaders;
+    private volatile @Nullable Term current;
+
+    public Controller(MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders) {
+        this.config = config;
+        this.view = view;
+        this.calls = calls;
+        this.leaders = leaders;
+    }
+
+    public void serve() {
+        serve(Roster.BEAT, (term, beat) -> term.roster().hear(beat));
+        serve(DEPLOY, (term, checked) -> term.deployer().deploy(checked.request(), checked.digest()));
+        serve(UNDEPLOY, (term, request) -> term.deployer().undeploy(request));
+        serve(DRAIN, (term, request) -> term.departures().drain(request));
+        serve(REMOVE, (term, request) -> term.departures().remove(request));
+        serve(REWRITE, (term, catalog) -> {
+            term.writer().rewrite(catalog);
+            return true;
+        });
+        serve(FORCED, (term, force) -> {
+            term.writer().update(edit -> {
+                if (edit.base().shards().get(force.shard()) instanceof Shard shard) {
+                    edit.put(shard.restingOn(force.survivors()));
+                }
+            });
+            return true;
+        });
+    }
+
+    /** Handlers run on the term's threads, so that its end interrupts them and their callers move on. */
+    private <Q, R> void serve(Method<Q, R> method, BiFunction<Term, Q, R> handler) {
+        calls.serve(method, request -> {
+            Term term = current;
+            if (term == null) {
+                throw Waiting.unavailable("server " + config.self().id() + " does not lead the catalog");
+            }
+            return Waiting.result(CompletableFuture.supplyAsync(() -> handler.apply(term, request), term.threads()));
+        });
+    }
+
+    @Override
+    public Runnable begin(CatalogMachine machine, Supplier<Group> group, long number) {
+        ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofVirtual()
+                .uncaughtExceptionHandler((thread, thrown) -> {
+                    if (!thread.isInterrupted()) {
+                        LOG.error("The catalog's leader failed in its work", thrown);
+                    }
+                })
+                .factory());
+        CatalogWriter writer = new CatalogWriter(machine, group, number);
+        Roster roster = new Roster(writer, view);
+        Deployer deployer = new Deployer(writer, roster, new Rollouts(writer, calls, leaders, threads));
+        Repairs repairs = new Repairs(config, writer, roster, leaders, threads);
+        current = new Term(writer, roster, deployer, new Departures(writer, view), threads);
+        threads.execute(() -> {
+            found(writer, group.get().status().members());
+            while (!Waiting.stopping()) {
+                review(writer, repairs, deployer);
+            }
+        });
+        return () -> {
+            current = null;
+            threads.shutdownNow();
+        };
+    }
+
+    private void found(CatalogWriter writer, List<String> founders) {
+        writer.update(edit -> {
+            if (edit.base().version() == 0) {
+                LOG.info("Founding a cluster with {}", founders);
+                edit.nameCluster(UUID.randomUUID().toString());
+                edit.put(Shard.of(Shard.CATALOG, "", false, null, founders));
+            }
+        });
+    }
+
+    private void review(CatalogWriter writer, Repairs repairs, Deployer deployer) {
+        long version = writer.committed().version();
+        try {
+            deployer.resume();
+            repairs.review();
+        } catch (ClusterException e) {
+            LOG.debug("The review was cut short: {}", e.getMessage());
+        } catch (RuntimeException e) {
+            if (!Waiting.stopping()) {
+                LOG.error("The review of the cluster failed", e);
+            }
+        }
+        // A review of a thousand shards is not free, so the larger the cluster, the longer the rest.
+        Waiting.sleep(Duration.ofMillis(10L + writer.committed().shards().rows().size()));
+        view.awaitAfter(version, REVIEW_EVERY);
+    }
+}

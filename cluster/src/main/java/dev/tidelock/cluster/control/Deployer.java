@@ -1,0 +1,146 @@
+package dev.tidelock.cluster.control;
+
+import com.google.common.util.concurrent.Striped;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Port;
+import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Deployment.Stage;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.PlanException;
+import dev.tidelock.compiler.Planner;
+import dev.tidelock.engine.Holding;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers deploy and undeploy at the catalog's leader. Requests about one name take turns; others run together. */
+final class Deployer {
+    private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
+
+    private final CatalogWriter writer;
+    private final Attendance attendance;
+    private final Rollouts rollouts;
+    private final Striped<Lock> locks = Striped.lazyWeakLock(1 << 20);
+
+    Deployer(CatalogWriter writer, Attendance attendance, Rollouts rollouts) {
+        this.writer = writer;
+        this.attendance = attendance;
+        this.rollouts = rollouts;
+    }
+
+    /** Goes on with whatever an earlier leader left unfinished. */
+    void resume() {
+        writer.committed().deployments().stream()
+                .filter(deployment -> !deployment.stage().settled())
+                .forEach(deployment -> {
+                    Lock lock = locks.get(deployment.name());
+                    if (lock.tryLock()) {
+                        try {
+                            rollouts.resume(deployment.name());
+                        } finally {
+                            lock.unlock();
+                        }
+                    }
+                });
+    }
+
+    Deploy.Reply deploy(Deploy request, String digest) {
+        String name = request.name();
+        return whenSettled(name, () -> {
+            Deployment running = writer.committed().deployed(name);
+            if (running != null && running.layout().digest().equals(digest)) {
+                return reply(request, running.layout(), false, true, List.of());
+            }
+            List<String> difference = running == null ? List.of() : difference(running.layout(), request);
+            if (running != null && !request.confirm()) {
+                Layout unsaved = place(new Edit(writer.committed()), request, digest);
+                return reply(request, unsaved, true, false, difference);
+            }
+            if (running != null) {
+                rollouts.glance(name, running.layout());
+            }
+            writer.update(edit -> {
+                Layout layout = place(edit, request, digest);
+                Deployment before = edit.base().deployments().get(name);
+                edit.put(
+                        running == null
+                                ? new Deployment(name, Stage.INSTALLING, layout, before == null ? null : before.layout())
+                                : new Deployment(name, Stage.FREEZING, running.layout(), layout));
+            });
+            rollouts.finish(name);
+            Layout layout = writer.committed().requireDeployed(name).layout();
+            LOG.info("Deployed {} on shards {}", name, layout.shards());
+            return reply(request, layout, true, true, difference);
+        });
+    }
+
+    Undeploy.Reply undeploy(Undeploy request) {
+        String name = request.name();
+        return whenSettled(name, () -> {
+            // A repeat, after a lost answer, finds it stopped.
+            if (writer.committed().deployments().get(name) instanceof Deployment known
+                    && known.stage() == Stage.STOPPED) {
+                return new Undeploy.Reply(name, 0);
+            }
+            Deployment running = writer.committed().requireDeployed(name);
+            List<Holding> holdings = rollouts.glance(name, running.layout());
+            if (!request.force()) {
+                Rollout.requireDelivered(name, holdings, running.layout());
+            }
+            writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
+            long dropped = rollouts.finish(name);
+            LOG.info("Undeployed {}, dropping {} items", name, dropped);
+            return new Undeploy.Reply(name, dropped);
+        });
+    }
+
+    private <T> T whenSettled(String name, Supplier<T> work) {
+        Lock lock = locks.get(name);
+        lock.lock();
+        try {
+            writer.confirm();
+            rollouts.settle(name);
+            return work.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
+    private Layout place(Edit edit, Deploy request, String digest) {
+        Slots slots = new Slots(edit.base(), attendance, request.name(), request.placement());
+        Plan plan;
+        try {
+            plan = Planner.plan(request.name(), edit.version(), request.connector(), request.placement(), slots.all());
+        } catch (PlanException e) {
+            throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
+        }
+        slots.makeUsed(plan, edit);
+        edit.put(edit.version(), new Definition(request.connector(), request.placement(), plan));
+        return Layouts.of(edit.version(), digest, request.connector(), plan);
+    }
+
+    private List<String> difference(Layout running, Deploy request) {
+        Definition before = writer.definition(running.id());
+        return before == null
+                ? List.of("the running connector's definition was lost when the catalog was recovered")
+                : Difference.between(before, request.connector(), request.placement());
+    }
+
+    private static Deploy.Reply reply(
+            Deploy request, Layout layout, boolean changed, boolean applied, List<String> difference) {
+        List<Port> ports = request.connector().ports().stream()
+                .map(port -> Port.of(port.name(), port.operation()))
+                .toList();
+        Layout.Size size = layout.size();
+        return new Deploy.Reply(
+                request.name(), changed, applied, difference, ports, size.channels(), size.regions(), size.fragments());
+    }
+}

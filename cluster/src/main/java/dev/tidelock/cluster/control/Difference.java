@@ -1,0 +1,79 @@
+package dev.tidelock.cluster.control;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import dev.tidelock.cluster.api.Port;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Json;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Primitive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Says, for people, how one connector differs from another: a line for each thing that goes (-) or comes (+). */
+final class Difference {
+    private static final int LINES_OF_A_KIND = 20;
+
+    private Difference() {}
+
+    static List<String> between(Definition before, Connector after, List<PlacementRule> placement) {
+        List<String> lines = new ArrayList<>();
+        compare(lines, before.connector(), after, Difference::ports);
+        compare(lines, before.connector(), after, Difference::channels);
+        compare(lines, before.placement(), placement, rules -> rules.stream().map(Difference::rule));
+        return lines.isEmpty() ? List.of("the order of its ports, channels or placement rules differs") : lines;
+    }
+
+    private static <T> void compare(List<String> lines, T before, T after, Function<T, Stream<String>> describe) {
+        Multiset<String> old = LinkedHashMultiset.create(describe.apply(before).toList());
+        Multiset<String> next = LinkedHashMultiset.create(describe.apply(after).toList());
+        list(lines, "- ", Multisets.difference(old, next));
+        list(lines, "+ ", Multisets.difference(next, old));
+    }
+
+    private static void list(List<String> lines, String sign, Multiset<String> things) {
+        things.stream().limit(LINES_OF_A_KIND).forEach(thing -> lines.add(sign + thing));
+        if (things.size() > LINES_OF_A_KIND) {
+            lines.add(sign + "and " + (things.size() - LINES_OF_A_KIND) + " more");
+        }
+    }
+
+    private static Stream<String> ports(Connector connector) {
+        return connector.ports().stream()
+                .map(port -> Port.of(port.name(), port.operation()).operation() + " port " + port.name());
+    }
+
+    private static Stream<String> channels(Connector connector) {
+        return connector.channels().stream()
+                .map(channel -> primitive(channel.primitive())
+                        + Stream.concat(channel.inputs().stream(), channel.outputs().stream())
+                                .map(connector.nodes()::get)
+                                .collect(Collectors.joining(", ", "(", ")")));
+    }
+
+    private static String primitive(Primitive primitive) {
+        String name = primitive.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+        return name
+                + switch (primitive) {
+                    case Primitive.Fifo fifo ->
+                        "<" + fifo.capacity() + (fifo.initial().isEmpty() ? "" : ", holding " + fifo.initial()) + ">";
+                    case Primitive.Filter filter -> "<\"" + filter.expression() + "\">";
+                    case Primitive.Transformer transformer -> "<\"" + transformer.expression() + "\">";
+                    case Primitive.Rules rules -> "#" + Integer.toHexString(Json.write(rules).hashCode());
+                    default -> "";
+                };
+    }
+
+    private static String rule(PlacementRule rule) {
+        return "placement of " + rule.nodes()
+                + (rule.site() == null ? "" : ", site: " + rule.site())
+                + (rule.durability() == null ? "" : ", durability: " + rule.durability())
+                + (rule.spread() ? ", spread: true" : "");
+    }
+}

@@ -1,0 +1,216 @@
+package dev.tidelock.cluster.control;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Copies;
+import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.replication.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the cluster, and keeps this server's view of the catalog fresh: from the catalog's leader by heartbeats, and
+ * from any other server while that one is silent.
+ */
+public final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final Duration BEAT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(300);
+    private static final Duration REFRESH_PATIENCE = Duration.ofMillis(900);
+    private static final Duration LONE_FOUNDER_LISTENS = Duration.ofSeconds(2);
+    private static final Duration MIN_RETRY = Duration.ofMillis(25);
+    private static final Duration MAX_RETRY = Duration.ofSeconds(1);
+
+    /** Asks any server for the catalog after a version. The reply is empty if it has none later. */
+    private static final Method<Long, ByteString> FETCH = new Method<>("fetch", Long.class, ByteString.class);
+
+    private final MemberConfig config;
+    private final Transport transport;
+    private final Calls calls;
+    private final CatalogView view;
+    private final Leaders leaders;
+    private final Copies copies;
+    private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
+
+    // Guarded by this. A refresh must begin after it was asked for, so callers share the next one, not the running one.
+    private @Nullable CompletableFuture<Void> nextRefresh;
+    private boolean refreshing;
+
+    public Follower(
+            MemberConfig config, Transport transport, Calls calls, CatalogView view, Leaders leaders, Copies copies) {
+        this.config = config;
+        this.transport = transport;
+        this.calls = calls;
+        this.view = view;
+        this.leaders = leaders;
+        this.copies = copies;
+    }
+
+    /** Starts following. {@code found} is given the founders' ids if this server is to found a new cluster. */
+    public void start(Consumer<List<String>> found) {
+        calls.serve(FETCH, view::deltaSince);
+        boolean newcomer = !view.known();
+        var _ = calls.background(() -> {
+            findCluster(found);
+            follow(newcomer);
+        });
+    }
+
+    /** Completes, with the reason, if the cluster will not have this server. */
+    public CompletableFuture<String> turnedAway() {
+        return turnedAway;
+    }
+
+    /** A cluster is founded only when every founder says that it knows of none. */
+    private void findCluster(Consumer<List<String>> found) {
+        // A lone founder that lost its disk has nobody to ask, but its cluster's leaders will call on it.
+        boolean mayHaveGrown = config.founders().size() == 1 && config.expectedServers() > 1;
+        Deadline listening = Deadline.after(mayHaveGrown ? LONE_FOUNDER_LISTENS : Duration.ZERO);
+        Deadline complain = Deadline.after(Duration.ofSeconds(10));
+        for (Duration pause = MIN_RETRY; !view.known(); pause = backOff(pause, MAX_RETRY.dividedBy(4))) {
+            Map<String, String> founders = identifyFounders();
+            Set<String> sources = new HashSet<>(founders.values());
+            String claimant = leaders.lastClaimant();
+            if (claimant != null) {
+                sources.add(claimant);
+            }
+            boolean allAnswered = fetchFrom(sources, FETCH_TIMEOUT).containsAll(sources)
+                    && founders.keySet().containsAll(config.founders());
+            if (allAnswered && !view.known() && listening.passed() && founders.containsValue(transport.serverId())) {
+                found.accept(founders.values().stream().distinct().sorted().toList());
+            }
+            if (!view.known() && complain.passed()) {
+                complain = Deadline.after(Duration.ofMinutes(1));
+                LOG.warn("Waiting for the founding servers {}; these answer: {}", config.founders(), founders.keySet());
+            }
+            view.awaitAfter(0, pause);
+        }
+    }
+
+    /** The ids of the founders that answer, by address. */
+    private Map<String, String> identifyFounders() {
+        return calls.answers(
+                config.founders(),
+                address -> address.equals(config.self().peer())
+                        ? transport.serverId()
+                        : Waiting.result(transport.identify(address, FETCH_TIMEOUT)));
+    }
+
+    private void follow(boolean startedEmpty) {
+        boolean newcomer = startedEmpty;
+        Duration pause = MIN_RETRY;
+        while (!Waiting.stopping()) {
+            try {
+                beat(newcomer);
+                newcomer = false;
+                pause = MIN_RETRY;
+            } catch (ClusterException e) {
+                if (e.kind() == ClusterException.Kind.REFUSED) {
+                    turnedAway.complete(e.getMessage());
+                    return;
+                }
+                LOG.debug("The catalog's leader did not answer: {}", e.getMessage());
+                leaders.doubt(Shard.CATALOG);
+                if (pause.equals(MAX_RETRY)) {
+                    askAround();
+                }
+                Waiting.sleep(pause);
+                pause = backOff(pause, MAX_RETRY);
+            }
+        }
+    }
+
+    private void beat(boolean newcomer) {
+        String leader = leaders.lastKnown(Shard.CATALOG);
+        if (leader == null) {
+            throw Waiting.unavailable("no copy of the catalog is known");
+        }
+        // However fast the catalog changes, its leader gets about a thousand heartbeats a second at most.
+        Deadline rest = Deadline.after(Duration.ofMillis(10L + view.get().servers().rows().size()));
+        var beat = new Roster.Beat(config.self(), view.get().version(), newcomer, view.confirmed(), copies.stored());
+        view.merge(calls.call(leader, Roster.BEAT, beat, BEAT_TIMEOUT));
+        view.confirm();
+        Waiting.sleep(rest.left());
+    }
+
+    /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */
+    private void askAround() {
+        Set<String> sources = new HashSet<>(view.get().copies(Shard.CATALOG));
+        sources.addAll(identifyFounders().values());
+        List<Enrolment> members = view.get().members();
+        if (!members.isEmpty()) {
+            sources.add(members.get(ThreadLocalRandom.current().nextInt(members.size()))
+                    .server()
+                    .id());
+        }
+        fetchFrom(sources, FETCH_TIMEOUT);
+    }
+
+    /** Takes the latest catalog that any of the servers has, and returns those that answered. */
+    public Set<String> fetchFrom(Collection<String> servers, Duration timeout) {
+        return calls.answers(servers, server -> {
+                    view.merge(calls.call(server, FETCH, view.get().version(), timeout));
+                    return true;
+                })
+                .keySet();
+    }
+
+    /** See {@link dev.tidelock.cluster.Directory#refresh}. */
+    public synchronized CompletableFuture<Void> refresh() {
+        CompletableFuture<Void> shared = nextRefresh;
+        if (shared == null) {
+            shared = new CompletableFuture<Void>()
+                    .completeOnTimeout(null, REFRESH_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            nextRefresh = shared;
+        }
+        if (!refreshing) {
+            refreshing = true;
+            var _ = calls.background(this::refreshWhileAsked);
+        }
+        return shared.copy();
+    }
+
+    private void refreshWhileAsked() {
+        for (CompletableFuture<Void> asked; (asked = takeRefresh()) != null; asked.complete(null)) {
+            String leader = leaders.leader(Shard.CATALOG);
+            // A former leader answers too, so one whose claim is not recent is not asked alone.
+            if (leader == null
+                    || !leaders.confirmedWithin(Shard.CATALOG, Duration.ofMillis(500))
+                    || fetchFrom(List.of(leader), REFRESH_TIMEOUT).isEmpty()) {
+                fetchFrom(view.get().copies(Shard.CATALOG), REFRESH_TIMEOUT);
+            }
+        }
+    }
+
+    private synchronized @Nullable CompletableFuture<Void> takeRefresh() {
+        CompletableFuture<Void> asked = nextRefresh;
+        nextRefresh = null;
+        refreshing = asked != null;
+        return asked;
+    }
+
+    private static Duration backOff(Duration pause, Duration limit) {
+        Duration doubled = pause.multipliedBy(2);
+        return doubled.compareTo(limit) < 0 ? doubled : limit;
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tidelock.cluster.control;
+
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Part;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Boils a plan down to what every server keeps of it. */
+final class Layouts {
+    /** Names an end within a connector. */
+    record EndName(End.Kind kind, String name) {}
+
+    private record Node(Layout.Place place, int index) {}
+
+    private record Wire(int region, int wire) {}
+
+    private record Channel(Layout.Place place, int index) {}
+
+    private static final Object PUTS = new Object();
+
+    private Layouts() {}
+
+    static Layout of(long id, String digest, Connector connector, Plan plan) {
+        Map<EndName, Layout.Place> ends = ends(plan);
+        return new Layout(
+                id,
+                digest,
+                new Layout.Size(connector.channels().size(), plan.regions(), plan.fragments()),
+                plan.parts().stream().map(Layouts::part).toList(),
+                ports(connector, ends),
+                fragments(connector, plan),
+                buffers(plan, ends));
+    }
+
+    static Map<EndName, Layout.Place> ends(Plan plan) {
+        Map<EndName, Layout.Place> ends = new HashMap<>();
+        fragments(plan).forEach(fragment -> fragment.ends()
+                .forEach(end -> ends.putIfAbsent(new EndName(end.kind(), end.name()), place(fragment))));
+        return ends;
+    }
+
+    private static Layout.PartPlace part(Part part) {
+        Stream<Integer> acrossCuts = part.fragments().stream()
+                .flatMap(fragment -> fragment.cuts().stream())
+                .map(Cut::neighbour);
+        Stream<Integer> acrossBuffers =
+                part.buffers().stream().flatMap(buffer -> Stream.of(buffer.writerShard(), buffer.readerShard()));
+        List<Integer> neighbours = Stream.concat(acrossCuts, acrossBuffers)
+                .filter(shard -> shard != part.shard())
+                .distinct()
+                .toList();
+        return new Layout.PartPlace(part.shard(), Plan.load(part), neighbours);
+    }
+
+    private static Map<String, Layout.PortPlace> ports(Connector connector, Map<EndName, Layout.Place> ends) {
+        Map<String, Layout.PortPlace> ports = new LinkedHashMap<>();
+        for (Connector.Port port : connector.ports()) {
+            End.Kind kind = port.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE;
+            Layout.Place place = Objects.requireNonNull(ends.get(new EndName(kind, port.name())), port.name());
+            ports.put(port.name(), new Layout.PortPlace(port.operation(), place));
+        }
+        if (ends.get(new EndName(End.Kind.TAKE, Connector.DEAD_LETTER)) instanceof Layout.Place place) {
+            ports.put(Connector.DEAD_LETTER, new Layout.PortPlace(Operation.TAKE, place));
+        }
+        return ports;
+    }
+
+    /** Fragments that have only hidden nodes are listed too, so that the count is the one that {@code check} gives. */
+    private static List<Layout.FragmentPlace> fragments(Connector connector, Plan plan) {
+        Map<Layout.Place, List<String>> nodes = new LinkedHashMap<>();
+        for (int node = 0; node < plan.nodes().size(); node++) {
+            Plan.Place place = plan.nodes().get(node);
+            List<String> names =
+                    nodes.computeIfAbsent(new Layout.Place(place.shard(), place.region()), _ -> new ArrayList<>());
+            String name = connector.nodes().get(node);
+            if (!name.contains("/")) {
+                names.add(name);
+            }
+        }
+        return nodes.entrySet().stream()
+                .map(entry -> new Layout.FragmentPlace(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private static List<Layout.BufferPlace> buffers(Plan plan, Map<EndName, Layout.Place> ends) {
+        Set<Object> reached = reachedByPuts(plan);
+        Map<String, Layout.BufferPlace> buffers = new LinkedHashMap<>();
+        for (Part part : plan.parts()) {
+            for (Buffer buffer : part.buffers()) {
+                Layout.Place writer = ends.getOrDefault(
+                        new EndName(End.Kind.PUSH, buffer.name()), new Layout.Place(buffer.writerShard(), -1));
+                Layout.Place reader = ends.getOrDefault(
+                        new EndName(End.Kind.POP, buffer.name()), new Layout.Place(buffer.readerShard(), -1));
+                boolean tokensOnly = !reached.contains(buffer.name());
+                buffers.put(
+                        buffer.name(), new Layout.BufferPlace(buffer.name(), buffer.capacity(), writer, reader, tokensOnly));
+            }
+        }
+        return List.copyOf(buffers.values());
+    }
+
+    /** Everything, buffers by their names included, into which data may flow from a put port. */
+    private static Set<Object> reachedByPuts(Plan plan) {
+        MutableGraph<Object> flow = GraphBuilder.directed().allowsSelfLoops(true).build();
+        flow.addNode(PUTS);
+        fragments(plan).forEach(fragment -> addFlow(flow, fragment));
+        return Graphs.reachableNodes(flow, PUTS);
+    }
+
+    private static void addFlow(MutableGraph<Object> flow, Fragment fragment) {
+        Layout.Place place = place(fragment);
+        for (int index = 0; index < fragment.atoms().size(); index++) {
+            Channel channel = new Channel(place, index);
+            Fragment.Atom atom = fragment.atoms().get(index);
+            atom.inputs().forEach(node -> flow.putEdge(new Node(place, node), channel));
+            atom.outputs().forEach(node -> flow.putEdge(channel, new Node(place, node)));
+        }
+        for (Cut cut : fragment.cuts()) {
+            Object wire = new Wire(fragment.region(), cut.wire());
+            Object node = new Node(place, cut.node());
+            flow.putEdge(cut.outgoing() ? node : wire, cut.outgoing() ? wire : node);
+        }
+        for (End end : fragment.ends()) {
+            Object node = new Node(place, end.node());
+            switch (end.kind()) {
+                case PUT -> flow.putEdge(PUTS, node);
+                case POP -> flow.putEdge(end.name(), node);
+                case PUSH -> flow.putEdge(end.node() == End.NO_NODE ? PUTS : node, end.name());
+                case TAKE, CELL -> {}
+            }
+        }
+    }
+
+    private static Stream<Fragment> fragments(Plan plan) {
+        return plan.parts().stream().flatMap(part -> part.fragments().stream());
+    }
+
+    private static Layout.Place place(Fragment fragment) {
+        return new Layout.Place(fragment.shard(), fragment.region());
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Shard;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
+
+/** Decides which shards to make and which to move. It has no effect but on the edit. */
+final class RepairPlan {
+    /** Copying a shard takes disk and network from the steps, so only this many arrive at one server at once. */
+    private static final int ARRIVALS_PER_SERVER = 2;
+
+    private static final int MOVES = 64;
+
+    private RepairPlan() {}
+
+    /** The ids that no shard has, rising. A shard is never deleted, so none of them was ever used. */
+    static PrimitiveIterator.OfInt freeIds(Catalog catalog) {
+        return IntStream.iterate(Shard.CATALOG + 1, id -> id + 1)
+                .filter(id -> catalog.shards().get(id) == null)
+                .iterator();
+    }
+
+    /** Gives each server a shard: one that a removed server left at its site, or else a new one. */
+    static void house(Edit edit, Attendance attendance) {
+        Catalog catalog = edit.base();
+        List<Server> homeless = catalog.serversWithoutShard().stream()
+                .sorted(Server.IN_ORDER)
+                .toList();
+        if (homeless.isEmpty()) {
+            return;
+        }
+        List<Shard> orphans = new ArrayList<>(catalog.dataShards());
+        orphans.removeIf(shard -> shard.home() != null || shard.siteDurable());
+        CopyPlacer placer = new CopyPlacer(catalog, attendance);
+        PrimitiveIterator.OfInt ids = freeIds(catalog);
+        for (Server server : homeless) {
+            Optional<Shard> orphan = orphans.stream()
+                    .filter(shard -> shard.site().equals(server.site()))
+                    .findFirst();
+            orphan.ifPresent(orphans::remove);
+            edit.put(orphan.map(shard -> shard.withHome(server.id()))
+                    .orElseGet(() -> placer.create(ids.nextInt(), server, false)));
+        }
+    }
+
+    /** Starts the moves that are needed, those that restore a lost copy first, and redirects those that cannot end. */
+    static void move(Edit edit, Attendance attendance) {
+        Catalog catalog = edit.base();
+        List<String> arrivals = new ArrayList<>();
+        catalog.shards().stream().forEach(shard -> arrivals.addAll(arriving(shard, shard.intended())));
+        CopyPlacer placer = new CopyPlacer(catalog, attendance);
+        List<Shard> urgentFirst = catalog.shards().stream()
+                .filter(attendance::hasMajority)
+                .sorted(Comparator.comparing(shard -> shard.copies().stream().allMatch(placer::isActive)))
+                .toList();
+        for (Shard shard : urgentFirst) {
+            Optional<List<String>> target = Optional.empty();
+            if (shard.moving() && !arriving(shard, shard.target()).stream().allMatch(placer::isActive)) {
+                target = placer.next(shard).or(() -> Optional.of(shard.copies()));
+            } else if (!shard.moving() && arrivals.size() < MOVES) {
+                target = placer.next(shard)
+                        .filter(next -> arriving(shard, next).stream()
+                                .allMatch(server -> Collections.frequency(arrivals, server) < ARRIVALS_PER_SERVER));
+            }
+            target.ifPresent(next -> {
+                placer.moved(shard, next);
+                arrivals.addAll(arriving(shard, next));
+                edit.put(shard.movingTo(next));
+            });
+        }
+    }
+
+    private static List<String> arriving(Shard shard, List<String> target) {
+        return target.stream().filter(server -> !shard.copies().contains(server)).toList();
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Regrouping;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The catalog leader's care of the shards: makes them, notices servers that stay away, and sees moves through. */
+final class Repairs {
+    private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
+
+    /** One attempt. Copying goes on at the shard meanwhile, however long it takes. */
+    private static final Duration MOVE_PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration MOVE_RETRY = Duration.ofMillis(250);
+    private static final Duration WAIT_FOR_STRAGGLERS = Duration.ofSeconds(60);
+
+    private final MemberConfig config;
+    private final CatalogWriter writer;
+    private final Roster roster;
+    private final LeaderCalls leaders;
+    private final Executor threads;
+    private final Set<Regrouping.Move> underWay = ConcurrentHashMap.newKeySet();
+
+    Repairs(MemberConfig config, CatalogWriter writer, Roster roster, LeaderCalls leaders, Executor threads) {
+        this.config = config;
+        this.writer = writer;
+        this.roster = roster;
+        this.leaders = leaders;
+        this.threads = threads;
+    }
+
+    void review() {
+        writer.update(this::markAway);
+        if (!gathered(writer.committed())) {
+            return;
+        }
+        writer.update(edit -> RepairPlan.house(edit, roster));
+        writer.update(edit -> RepairPlan.move(edit, roster));
+        Catalog catalog = writer.committed();
+        catalog.shards().stream().filter(Shard::moving).forEach(shard -> {
+            var move = new Regrouping.Move(shard.id(), catalog.shards().stamp(shard.id()));
+            if (underWay.add(move)) {
+                threads.execute(() -> carryOut(shard, move));
+            }
+        });
+    }
+
+    /** A new cluster places no copy until its servers are all there, or some have kept it waiting too long. */
+    private boolean gathered(Catalog catalog) {
+        int expected = Math.max(config.expectedServers(), catalog.copies(Shard.CATALOG).size());
+        return !catalog.dataShards().isEmpty()
+                || catalog.members().size() >= expected
+                || roster.sinceLastJoin().compareTo(WAIT_FOR_STRAGGLERS) > 0;
+    }
+
+    private void markAway(Edit edit) {
+        for (Enrolment enrolment : edit.base().members()) {
+            String server = enrolment.server().id();
+            if (enrolment.state() == Enrolment.State.ACTIVE
+                    && !roster.present(server)
+                    && roster.silence(server).compareTo(config.timing().replaceAfter()) > 0) {
+                LOG.warn("Server {} has been silent for {} s; replacing its copies", server, roster.silence(server).toSeconds());
+                edit.put(enrolment.in(Enrolment.State.AWAY));
+            }
+        }
+    }
+
+    private void carryOut(Shard shard, Regrouping.Move move) {
+        LOG.info("Moving {} from {} to {}", Shard.label(shard.id()), shard.copies(), shard.target());
+        try {
+            while (!Waiting.stopping() && current(writer.committed(), move)) {
+                try {
+                    leaders.call(shard.id(), Regrouping.MOVE, move, MOVE_PATIENCE);
+                    writer.update(edit -> {
+                        if (current(edit.base(), move)) {
+                            edit.put(shard.restingOn(shard.target()));
+                        }
+                    });
+                } catch (ClusterException e) {
+                    if (!Waiting.stopping()) {
+                        LOG.info("Still moving {}: {}", Shard.label(shard.id()), e.getMessage());
+                    }
+                    Waiting.sleep(MOVE_RETRY);
+                }
+            }
+        } finally {
+            underWay.remove(move);
+        }
+    }
+
+    private static boolean current(Catalog catalog, Regrouping.Move move) {
+        return catalog.shards().stamp(move.shard()) == move.stamp();
+    }
+}

@@ -1,0 +1,206 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Deployment.Stage;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Orders;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.engine.Holding;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one connector through the stages of {@link Deployment} until it is settled. Each stage may be done again from
+ * its start, and the next is recorded before any of its orders is given.
+ */
+final class Rollout {
+    private static final Logger LOG = LoggerFactory.getLogger(Rollout.class);
+    private static final Duration ORDER_PATIENCE = Duration.ofSeconds(10);
+
+    /** The connector stands still meanwhile, so one that does not drain is let go again. */
+    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration DRAIN_POLL = Duration.ofMillis(10);
+    private static final Duration RETRY_AFTER = Duration.ofMillis(500);
+    private static final int CAUSES_SHOWN = 5;
+
+    private final String name;
+    private final CatalogWriter writer;
+    private final Calls calls;
+    private final LeaderCalls leaders;
+    private long stamp;
+    private long dropped;
+    private @Nullable ClusterException refusal;
+    private volatile String hindrance = "its shards have not answered yet";
+
+    Rollout(String name, CatalogWriter writer, Calls calls, LeaderCalls leaders) {
+        this.name = name;
+        this.writer = writer;
+        this.calls = calls;
+        this.leaders = leaders;
+    }
+
+    /** Why it is taking long. */
+    String hindrance() {
+        return hindrance;
+    }
+
+    /** Returns how many items were dropped, or throws why the connector was left as it was. */
+    long run() {
+        while (true) {
+            var deployments = writer.committed().deployments();
+            Deployment deployment = Objects.requireNonNull(deployments.get(name));
+            if (deployment.stage().settled()) {
+                if (refusal != null) {
+                    throw refusal;
+                }
+                return dropped;
+            }
+            stamp = deployments.stamp(name);
+            try {
+                Deployment next = perform(deployment);
+                writer.update(edit -> edit.put(next));
+            } catch (ClusterException e) {
+                Waiting.sleep(RETRY_AFTER);
+                if (!hindrance.equals(e.getMessage())) {
+                    hindrance = String.valueOf(e.getMessage());
+                    LOG.warn("Connector {} is still {}: {}", name, deployment.stage().word(), hindrance);
+                }
+            }
+        }
+    }
+
+    private Deployment perform(Deployment deployment) {
+        Layout layout = deployment.layout();
+        Layout other = deployment.other();
+        return switch (deployment.stage()) {
+            case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
+            case INSTALLING, REPLACING -> {
+                install(layout, other, deployment.stage() == Stage.REPLACING);
+                yield other == null ? deployment.at(Stage.RUNNING) : new Deployment(name, Stage.RETIRING, layout, other);
+            }
+            case RETIRING -> {
+                order(Objects.requireNonNull(other), Orders.REMOVE);
+                yield deployment.at(Stage.RUNNING);
+            }
+            case THAWING -> {
+                order(layout, Orders.THAW);
+                yield deployment.at(Stage.RUNNING);
+            }
+            case DISCARDING -> {
+                order(layout, Orders.DISCARD);
+                yield deployment.at(Stage.STOPPED);
+            }
+            case RUNNING, STOPPED -> deployment;
+        };
+    }
+
+    private Deployment freezeOrRefuse(Deployment deployment) {
+        try {
+            return decide(deployment, freeze(deployment.layout()));
+        } catch (ClusterException e) {
+            if (Waiting.stopping()) {
+                throw e;
+            }
+            refusal = e.kind() == ClusterException.Kind.REFUSED ? e : cannotStop(name, e);
+            return deployment.at(Stage.THAWING);
+        }
+    }
+
+    private Deployment decide(Deployment deployment, List<Holding> holdings) {
+        Layout layout = deployment.layout();
+        Layout next = deployment.other();
+        if (next != null) {
+            List<String> losses = new Inheritance(holdings, layout, next, plan(next)).losses();
+            if (!losses.isEmpty()) {
+                throw refuse("the change to " + name + " would drop acknowledged items", losses, "take them first");
+            }
+            return new Deployment(name, Stage.REPLACING, next, layout);
+        }
+        if (deployment.stage() == Stage.STOPPING) {
+            requireDelivered(name, holdings, layout);
+        }
+        dropped = Inheritance.undelivered(holdings, layout).stream()
+                .mapToLong(Holding::items)
+                .sum();
+        return deployment.at(dropped > 0 ? Stage.DISCARDING : Stage.STOPPED);
+    }
+
+    private List<Holding> freeze(Layout layout) {
+        Deadline deadline = Deadline.after(DRAIN_PATIENCE);
+        while (order(layout, Orders.FREEZE).contains(false)) {
+            if (deadline.passed()) {
+                throw Waiting.unavailable("a step stayed in doubt for " + DRAIN_PATIENCE.toSeconds() + " s");
+            }
+            Waiting.sleep(DRAIN_POLL);
+        }
+        return export(layout);
+    }
+
+    private List<Holding> export(Layout layout) {
+        return order(layout, Orders.EXPORT).stream()
+                .flatMap(holdings -> holdings.all().stream())
+                .toList();
+    }
+
+    private void install(Layout layout, @Nullable Layout before, boolean withContents) {
+        List<Holding> holdings = before == null
+                ? List.of()
+                : export(before).stream()
+                        .filter(holding -> withContents || holding.kind().port())
+                        .toList();
+        Plan plan = plan(layout);
+        Inheritance inheritance = new Inheritance(holdings, before == null ? layout : before, layout, plan);
+        calls.all(plan.parts(), part -> {
+            var install = new Orders.Install(target(layout, part.shard()), part, inheritance.share(part.shard()));
+            return leaders.call(part.shard(), Orders.INSTALL, install, ORDER_PATIENCE);
+        });
+    }
+
+    private Plan plan(Layout layout) {
+        Definition definition = writer.definition(layout.id());
+        if (definition == null) {
+            throw Waiting.unavailable("its definition was lost when the catalog was recovered");
+        }
+        return definition.plan();
+    }
+
+    private <R> List<R> order(Layout layout, Method<Orders.Target, R> method) {
+        return calls.all(layout.shards(), shard -> leaders.call(shard, method, target(layout, shard), ORDER_PATIENCE));
+    }
+
+    private Orders.Target target(Layout layout, int shard) {
+        return new Orders.Target(shard, name, layout.id(), stamp);
+    }
+
+    static void requireDelivered(String name, List<Holding> holdings, Layout layout) {
+        List<String> full = Inheritance.undelivered(holdings, layout).stream()
+                .map(Inheritance::holds)
+                .toList();
+        if (!full.isEmpty()) {
+            throw refuse(name + " has undelivered items", full, "take them first, or force it to drop them");
+        }
+    }
+
+    static ClusterException cannotStop(String name, ClusterException cause) {
+        return refuse(name + " cannot be stopped now", List.of(String.valueOf(cause.getMessage())), "nothing changed");
+    }
+
+    private static ClusterException refuse(String problem, List<String> causes, String advice) {
+        String shown = causes.stream().limit(CAUSES_SHOWN).collect(Collectors.joining("; "));
+        String more = causes.size() > CAUSES_SHOWN ? "; and " + (causes.size() - CAUSES_SHOWN) + " more" : "";
+        return new ClusterException(ClusterException.Kind.REFUSED, problem + " (" + shown + more + "); " + advice);
+    }
+}

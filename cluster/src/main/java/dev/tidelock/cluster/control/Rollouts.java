@@ -1,0 +1,91 @@
+package dev.tidelock.cluster.control;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.engine.Holding;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** The rollouts under way in one term: at most one for each connector. Callers hold the connector's lock. */
+final class Rollouts {
+    private static final Duration PATIENCE = Duration.ofSeconds(25);
+    private static final Duration LOOK_PATIENCE = Duration.ofSeconds(5);
+
+    private record Running(Rollout rollout, CompletableFuture<Long> result) {}
+
+    private final CatalogWriter writer;
+    private final Calls calls;
+    private final LeaderCalls leaders;
+    private final Executor threads;
+    private final Map<String, Running> latest = new ConcurrentHashMap<>();
+
+    Rollouts(CatalogWriter writer, Calls calls, LeaderCalls leaders, Executor threads) {
+        this.writer = writer;
+        this.calls = calls;
+        this.leaders = leaders;
+        this.threads = threads;
+    }
+
+    /** Makes sure that a connector which is not settled is being worked on. */
+    void resume(String name) {
+        Running running = latest.get(name);
+        boolean busy = running != null && !running.result().isDone();
+        if (!busy
+                && writer.committed().deployments().get(name) instanceof Deployment deployment
+                && !deployment.stage().settled()) {
+            Rollout rollout = new Rollout(name, writer, calls, leaders);
+            latest.put(name, new Running(rollout, CompletableFuture.supplyAsync(rollout::run, threads)));
+        }
+    }
+
+    /** Waits until the connector is settled. Returns how many items that dropped, or throws why it was refused. */
+    long finish(String name) {
+        resume(name);
+        Running running = latest.get(name);
+        if (running == null) {
+            return 0;
+        }
+        if (!Waiting.done(running.result(), PATIENCE)) {
+            throw Waiting.unavailable("the change to " + name + " is recorded, and will go on when it can: "
+                    + running.rollout().hindrance());
+        }
+        latest.remove(name);
+        return Waiting.result(running.result());
+    }
+
+    /** Waits for a rollout that an earlier request began, whose refusal is not this caller's. */
+    void settle(String name) {
+        try {
+            finish(name);
+        } catch (ClusterException e) {
+            if (e.kind() != ClusterException.Kind.REFUSED) {
+                throw e;
+            }
+        }
+    }
+
+    /** What a running connector holds just now, without the contents. Looking first spares it a needless freeze. */
+    List<Holding> glance(String name, Layout layout) {
+        try {
+            return calls
+                    .all(layout.shards(), shard ->
+                            leaders.call(shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
+                    .stream()
+                    .flatMap(ends -> ends.all().stream())
+                    .map(end -> new Holding(end.kind(), end.name(), end.waiting(), ByteString.EMPTY))
+                    .toList();
+        } catch (ClusterException e) {
+            throw Waiting.stopping() ? e : Rollout.cannotStop(name, e);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tidelock.cluster.control;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The catalog leader's knowledge of which servers are there, from their heartbeats. It lets them in, too. */
+final class Roster implements Attendance {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+    private static final Duration HOLD_BEAT = Duration.ofSeconds(1);
+    private static final Duration PRESENT_WITHIN = Duration.ofSeconds(4);
+
+    /**
+     * A heartbeat. The reply is what the sender lacks of the catalog, and is held back for a while if that is nothing.
+     *
+     * @param newcomer the sender started with an empty folder, and has not been let in since
+     * @param admitted the sender has had a reply since it started
+     * @param stored the shards of which it has files
+     */
+    record Beat(Server server, long version, boolean newcomer, boolean admitted, Set<Integer> stored) {}
+
+    static final Method<Beat, ByteString> BEAT = new Method<>("beat", Beat.class, ByteString.class);
+
+    private record Heard(long atNanos, Set<Integer> stored) {}
+
+    private final CatalogWriter writer;
+    private final CatalogView view;
+    private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+    // A new leader has heard nobody, so silence counts from its election.
+    private final long beganNanos = System.nanoTime();
+    private volatile long lastJoinNanos = beganNanos;
+
+    Roster(CatalogWriter writer, CatalogView view) {
+        this.writer = writer;
+        this.view = view;
+    }
+
+    ByteString hear(Beat beat) {
+        Catalog catalog = writer.committed();
+        if (catalog.version() == 0) {
+            throw Waiting.unavailable("the catalog is being founded");
+        }
+        Enrolment known = catalog.servers().get(beat.server().id());
+        if (known == null
+                || !known.server().equals(beat.server())
+                || known.state() == Enrolment.State.AWAY
+                || known.state() == Enrolment.State.REMOVED) {
+            writer.update(edit -> enrol(edit, beat));
+        }
+        heard.put(beat.server().id(), new Heard(System.nanoTime(), beat.stored()));
+        if (beat.admitted()) {
+            view.awaitAfter(beat.version(), HOLD_BEAT);
+        } else {
+            // The sender will delete copies on the strength of this reply.
+            writer.confirm();
+        }
+        return view.deltaSince(beat.version());
+    }
+
+    private void enrol(Edit edit, Beat beat) {
+        Server server = beat.server();
+        Enrolment known = edit.base().servers().get(server.id());
+        Enrolment.State state = known == null ? Enrolment.State.ACTIVE : known.state();
+        if (state == Enrolment.State.REMOVED && !beat.newcomer()) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "server " + server.id() + " was removed from the cluster; to add it again, empty its data folder");
+        }
+        if (known != null && state != Enrolment.State.REMOVED && !known.server().peer().equals(server.peer())) {
+            // Either the server has moved, and its old address will fall silent, or two servers share an id.
+            if (heard.containsKey(server.id()) && present(server.id())) {
+                String clash = "server " + server.id() + " is running at " + known.server().peer() + " already";
+                LOG.warn("Not letting in {}: {}", server.peer(), clash);
+                throw Waiting.unavailable(clash);
+            }
+        }
+        LOG.info("Server {} is here: site {}, machine {}", server.id(), server.site(), server.machine());
+        lastJoinNanos = System.nanoTime();
+        // Counted as heard before the edit commits, or it could be marked away again at once.
+        heard.put(server.id(), new Heard(lastJoinNanos, beat.stored()));
+        edit.put(new Enrolment(server, state == Enrolment.State.DRAINING ? state : Enrolment.State.ACTIVE));
+    }
+
+    Duration silence(String server) {
+        Heard last = heard.get(server);
+        return Duration.ofNanos(System.nanoTime() - (last == null ? beganNanos : last.atNanos()));
+    }
+
+    Duration sinceLastJoin() {
+        return Duration.ofNanos(System.nanoTime() - lastJoinNanos);
+    }
+
+    @Override
+    public boolean present(String server) {
+        return silence(server).compareTo(PRESENT_WITHIN) < 0;
+    }
+
+    @Override
+    public boolean canTake(String server, Shard shard) {
+        Heard last = heard.get(server);
+        // Files left from an earlier time in the group would name members that may be long gone.
+        return last != null
+                && present(server)
+                && (!last.stored().contains(shard.id()) || shard.holders().contains(server));
+    }
+}

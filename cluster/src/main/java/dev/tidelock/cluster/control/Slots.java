@@ -1,0 +1,122 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.model.PlacementRule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The shards that one deployment may use. Those with all copies at one site are made only if the plan takes them. */
+final class Slots {
+    private final Catalog catalog;
+    private final Attendance attendance;
+    private final List<ShardSlot> offered = new ArrayList<>();
+    private final Map<Integer, Server> unmade = new HashMap<>();
+
+    /** The load of the connector named {@code replacing} is left out, since it is about to go. */
+    Slots(Catalog catalog, Attendance attendance, String replacing, List<PlacementRule> rules) {
+        this.catalog = catalog;
+        this.attendance = attendance;
+        offerExisting(replacing);
+        PrimitiveIterator.OfInt ids = RepairPlan.freeIds(catalog);
+        rules.stream()
+                .filter(rule -> rule.durability() != null)
+                .map(PlacementRule::site)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(site -> offerUnmade(site, ids));
+    }
+
+    List<ShardSlot> all() {
+        return offered;
+    }
+
+    void makeUsed(Plan plan, Edit edit) {
+        CopyPlacer placer = new CopyPlacer(catalog, Attendance.EVERYONE);
+        plan.parts().forEach(part -> {
+            Server home = unmade.get(part.shard());
+            if (home != null) {
+                edit.put(placer.create(part.shard(), home, true));
+            }
+        });
+    }
+
+    private void offerExisting(String replacing) {
+        Map<Integer, Long> loads = new HashMap<>();
+        catalog.deployments().stream()
+                .filter(deployment -> !deployment.name().equals(replacing))
+                .flatMap(deployment -> deployment.layout().parts().stream())
+                .forEach(part -> loads.merge(part.shard(), part.load(), Long::sum));
+        List<Shard> usable =
+                catalog.dataShards().stream().filter(attendance::hasMajority).toList();
+        if (usable.isEmpty()) {
+            throw Waiting.unavailable("the cluster has no shard that can run it yet; `status` says what it waits for");
+        }
+        Set<String> servedSites = usable.stream()
+                .filter(shard -> atHome(shard) && !shard.siteDurable())
+                .map(Shard::site)
+                .collect(Collectors.toSet());
+        for (Shard shard : usable) {
+            // A shard away from its home shares a server with another, so it is used only if its site has no better.
+            if (atHome(shard) || shard.siteDurable() || !servedSites.contains(shard.site())) {
+                String machine = catalog.requireServer(shard.intended().getFirst())
+                        .server()
+                        .machine();
+                long load = loads.getOrDefault(shard.id(), 0L);
+                offered.add(new ShardSlot(shard.id(), shard.site(), machine, shard.siteDurable(), load));
+            }
+        }
+    }
+
+    private boolean atHome(Shard shard) {
+        String leader = shard.intended().getFirst();
+        return leader.equals(shard.home()) && attendance.present(leader);
+    }
+
+    private void offerUnmade(String site, PrimitiveIterator.OfInt ids) {
+        List<Server> active = catalog.servers().stream()
+                .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
+                .map(Enrolment::server)
+                .toList();
+        List<Server> there =
+                active.stream().filter(server -> server.site().equals(site)).toList();
+        // A site that does not exist is left to the planner, which names the sites that do.
+        if (!there.isEmpty()
+                && (machines(there) < Math.min(Shard.COPIES, machines(active))
+                        || there.size() < Math.min(Shard.COPIES, active.size()))) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST,
+                    "durability: site keeps three copies on different machines at site " + site + ", which has only "
+                            + machines(there));
+        }
+        Set<String> homes = catalog.dataShards().stream()
+                .filter(Shard::siteDurable)
+                .map(Shard::home)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        for (Server server : there) {
+            if (!homes.contains(server.id()) && attendance.present(server.id())) {
+                int id = ids.nextInt();
+                unmade.put(id, server);
+                offered.add(new ShardSlot(id, site, server.machine(), true, 0));
+            }
+        }
+    }
+
+    private static long machines(List<Server> servers) {
+        return servers.stream().map(Server::machine).distinct().count();
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tidelock.cluster.rpc;
+
+import dev.tidelock.cluster.ClusterException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Typed, blocking calls between servers, for everything off the path of a step. Each runs on a virtual thread. */
+public final class Calls implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
+
+    private final Services services;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    public Calls(Services services) {
+        this.services = services;
+    }
+
+    public <Q, R> void serve(Method<Q, R> method, Function<Q, R> handler) {
+        services.serve(
+                method.name(),
+                (from, request) -> CompletableFuture.supplyAsync(
+                        () -> {
+                            try {
+                                return Codec.write(handler.apply(Codec.read(request, method.request())));
+                            } catch (ClusterException e) {
+                                throw e;
+                            } catch (RuntimeException e) {
+                                LOG.error("Could not answer {} from {}", method.name(), from, e);
+                                throw e;
+                            }
+                        },
+                        threads));
+    }
+
+    public <Q, R> R call(String server, Method<Q, R> method, Q request, Duration timeout) {
+        return Waiting.result(start(server, method, request, timeout));
+    }
+
+    public <Q, R> CompletableFuture<R> start(String server, Method<Q, R> method, Q request, Duration timeout) {
+        return services.call(server, method.name(), Codec.write(request), timeout)
+                .thenApplyAsync(reply -> Codec.read(reply, method.reply()), threads);
+    }
+
+    /** Does the work for every key at once, and fails with the first failure after all have ended. */
+    public <K, R> List<R> all(Collection<K> keys, Function<K, R> work) {
+        return finish(keys, work).values().stream().map(Waiting::result).toList();
+    }
+
+    /** Does the work for every key at once, and leaves out the keys for which it fails. */
+    public <K, R> Map<K, R> answers(Collection<K> keys, Function<K, R> work) {
+        Map<K, R> answers = new LinkedHashMap<>();
+        finish(keys, work).forEach((key, result) -> {
+            if (result.state() == Future.State.SUCCESS) {
+                answers.put(key, result.resultNow());
+            }
+        });
+        return answers;
+    }
+
+    private <K, R> Map<K, Future<R>> finish(Collection<K> keys, Function<K, R> work) {
+        Map<K, Future<R>> results = new LinkedHashMap<>();
+        // Closing waits for the tasks, and passes an interrupt on to them.
+        try (ExecutorService scope = Executors.newVirtualThreadPerTaskExecutor()) {
+            keys.forEach(key -> results.put(key, scope.submit(() -> work.apply(key))));
+        }
+        return results;
+    }
+
+    /** Runs work in the background until it ends, is cancelled, or this is closed. */
+    public Future<?> background(Runnable work) {
+        try {
+            return threads.submit(() -> {
+                try {
+                    work.run();
+                } catch (RuntimeException e) {
+                    if (!Waiting.stopping() && !threads.isShutdown()) {
+                        LOG.error("Background work failed", e);
+                    }
+                }
+            });
+        } catch (RejectedExecutionException closed) {
+            return CompletableFuture.failedFuture(closed);
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,11 @@
+package dev.tidelock.cluster.rpc;
+
+/** The transport's channels. A message whose layout changes moves to a new number. */
+public final class Channels {
+    public static final int FRAMES = 0;
+    public static final int LEADERS = 1;
+    static final int CALLS = 2;
+    static final int CANCELS = 3;
+
+    private Channels() {}
+}

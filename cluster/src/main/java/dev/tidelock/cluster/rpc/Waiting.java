@@ -1,0 +1,86 @@
+package dev.tidelock.cluster.rpc;
+
+import com.google.common.base.Throwables;
+import dev.tidelock.cluster.ClusterException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** Blocking that fails only with a {@link ClusterException}. An interrupt means that the work is being stopped. */
+public final class Waiting {
+    private Waiting() {}
+
+    public static ClusterException unavailable(String message) {
+        return new ClusterException(ClusterException.Kind.UNAVAILABLE, message);
+    }
+
+    public static boolean stopping() {
+        return Thread.currentThread().isInterrupted();
+    }
+
+    public static void sleep(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException e) {
+            throw interrupted();
+        }
+    }
+
+    /** For a future that has a timeout of its own. */
+    public static <T> T result(Future<T> future) {
+        try {
+            return future.get();
+        } catch (InterruptedException e) {
+            throw interrupted();
+        } catch (ExecutionException | CancellationException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Waits for at most {@code patience}, and then fails with {@code late} as the message. */
+    public static <T> T result(Future<T> future, Duration patience, Supplier<String> late) {
+        if (!done(future, patience)) {
+            throw unavailable(late.get());
+        }
+        return result(future);
+    }
+
+    /** Whether the future ended, either way, in time. */
+    public static boolean done(Future<?> future, Duration patience) {
+        try {
+            future.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (InterruptedException e) {
+            throw interrupted();
+        } catch (ExecutionException | CancellationException e) {
+            return true;
+        } catch (TimeoutException e) {
+            return false;
+        }
+    }
+
+    /** What a failed future means to the one who asked. */
+    public static ClusterException failure(Throwable thrown) {
+        Throwable cause = Throwables.getCausalChain(thrown).stream()
+                .filter(link -> !(link instanceof ExecutionException || link instanceof CompletionException))
+                .findFirst()
+                .orElse(thrown);
+        if (cause instanceof ClusterException known) {
+            return known;
+        }
+        if (cause instanceof TimeoutException) {
+            return unavailable("no answer came in time");
+        }
+        return unavailable(cause.getMessage() == null ? cause.toString() : cause.getMessage());
+    }
+
+    private static ClusterException interrupted() {
+        Thread.currentThread().interrupt();
+        return unavailable("the server is stopping, or no longer leads");
+    }
+}

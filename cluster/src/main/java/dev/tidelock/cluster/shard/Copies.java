@@ -1,0 +1,149 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.replication.GroupStatus;
+import dev.tidelock.replication.Replication;
+import dev.tidelock.replication.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The copies that this server runs. One thread, the steward's, starts and stops them; any thread may look. */
+public final class Copies {
+    private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(5);
+
+    private record Failure(String cause, Deadline retry) {}
+
+    private final String self;
+    private final Replication replication;
+    private final Copy.Context context;
+    private final Map<Integer, Copy> running = new ConcurrentHashMap<>();
+    private final Map<Integer, Failure> failed = new ConcurrentSkipListMap<>();
+    private final Set<Integer> stored = ConcurrentHashMap.newKeySet();
+
+    public Copies(
+            Transport transport,
+            Replication replication,
+            CatalogView view,
+            Leaders leaders,
+            Tally tally,
+            Copy.CatalogDuty duty) {
+        this.self = transport.serverId();
+        this.replication = replication;
+        this.context = new Copy.Context(view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
+        replication.storedGroups().forEach(group -> stored.add(Copy.shardOf(group)));
+    }
+
+    public @Nullable Copy get(int shard) {
+        Copy copy = running.get(shard);
+        return copy != null && copy.started() ? copy : null;
+    }
+
+    public @Nullable EngineHost host(int shard) {
+        Copy copy = running.get(shard);
+        return copy == null ? null : copy.host();
+    }
+
+    EngineHost requireHost(int shard) {
+        EngineHost host = host(shard);
+        if (host == null) {
+            throw Waiting.unavailable("server " + self + " does not lead shard " + shard);
+        }
+        return host;
+    }
+
+    List<Copy> all() {
+        return running.values().stream().filter(Copy::started).toList();
+    }
+
+    /** The shards that have files here, running or not. */
+    public Set<Integer> stored() {
+        return Set.copyOf(stored);
+    }
+
+    public List<CopyReport> reports() {
+        Stream<CopyReport> stopped = failed.entrySet().stream()
+                .map(entry -> new CopyReport(
+                        entry.getKey(),
+                        false,
+                        true,
+                        0,
+                        List.of(),
+                        List.of(),
+                        0,
+                        entry.getValue().cause()));
+        return Stream.concat(running.values().stream().map(Copy::report), stopped)
+                .toList();
+    }
+
+    /** Starts the copies that the catalog gives this server. */
+    void startAssigned(Catalog catalog) {
+        catalog.shards().stream()
+                .filter(shard -> shard.holders().contains(self))
+                // A member that has lost its disk must also hear from those that may have joined since.
+                .forEach(shard -> start(shard.id(), shard.copies().contains(self) ? shard.holders() : shard.copies()));
+    }
+
+    void start(int shard, Collection<String> members) {
+        Failure failure = failed.get(shard);
+        if (running.containsKey(shard) || (failure != null && !failure.retry().passed())) {
+            return;
+        }
+        try {
+            Copy copy = new Copy(shard, context);
+            running.put(shard, copy);
+            failed.remove(shard);
+            stored.add(shard);
+            copy.start(replication, members);
+        } catch (RuntimeException e) {
+            LOG.error("Could not start the copy of {}", Shard.label(shard), e);
+            failed.put(shard, new Failure("a copy that can start (" + e.getMessage() + ")", Deadline.after(RETRY_AFTER)));
+            running.remove(shard);
+        }
+    }
+
+    /** Deletes the copies that the catalog has moved elsewhere. The catalog must be a recent one. */
+    void destroyUnassigned(Catalog catalog) {
+        Set<Integer> moved = stored.stream()
+                .filter(id -> catalog.shards().get(id) instanceof Shard shard
+                        && !shard.holders().contains(self))
+                .collect(Collectors.toSet());
+        for (int shard : moved) {
+            LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
+            running.remove(shard);
+            failed.remove(shard);
+            replication.destroyGroup(Copy.groupId(shard));
+            stored.remove(shard);
+        }
+    }
+
+    /** Closes copies that have stopped, so that they start afresh: a full disk may have room again later. */
+    void closeStopped() {
+        for (Copy copy : all()) {
+            GroupStatus status = copy.group().status();
+            if (status.role() == GroupStatus.Role.STOPPED) {
+                restart(copy, String.valueOf(status.waitingFor()), RETRY_AFTER);
+            }
+        }
+    }
+
+    void restart(Copy copy, String waitingFor, Duration pause) {
+        failed.put(copy.shard(), new Failure(waitingFor, Deadline.after(pause)));
+        running.remove(copy.shard());
+        copy.group().close();
+    }
+}

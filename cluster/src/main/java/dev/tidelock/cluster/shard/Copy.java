@@ -1,0 +1,187 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.catalog.CatalogMachine;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.replication.Group;
+import dev.tidelock.replication.GroupStatus;
+import dev.tidelock.replication.Replication;
+import dev.tidelock.replication.StateMachine;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This server's copy of one shard, or of the catalog, from its start until it is closed. */
+public final class Copy {
+    private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
+
+    /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
+    public interface CatalogDuty {
+        Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
+    }
+
+    record Context(CatalogView view, Leaders leaders, Frames frames, Tally tally, CatalogDuty duty) {}
+
+    private final int shard;
+    private final Context context;
+    private final StateMachine machine;
+    // A lone copy may be elected before startGroup returns.
+    private final CompletableFuture<Group> group = new CompletableFuture<>();
+    private volatile @Nullable EngineHost host;
+    private volatile boolean leading;
+    private volatile boolean broken;
+
+    Copy(int shard, Context context) {
+        this.shard = shard;
+        this.context = context;
+        machine = shard == Shard.CATALOG
+                ? new CatalogMachine(context.view(), new CatalogTerms())
+                : new ShardMachine(shard, new EngineTerms());
+    }
+
+    static String groupId(int shard) {
+        return "shard-" + shard;
+    }
+
+    static int shardOf(String groupId) {
+        return Integer.parseInt(groupId.substring(groupId.indexOf('-') + 1));
+    }
+
+    void start(Replication replication, Collection<String> members) {
+        try {
+            group.complete(replication.startGroup(groupId(shard), members, machine));
+        } catch (RuntimeException e) {
+            group.completeExceptionally(e);
+            throw e;
+        }
+    }
+
+    public int shard() {
+        return shard;
+    }
+
+    public Group group() {
+        return group.join();
+    }
+
+    boolean started() {
+        return group.isDone() && !group.isCompletedExceptionally();
+    }
+
+    /** Null unless this copy leads and its engine runs. */
+    public @Nullable EngineHost host() {
+        EngineHost current = host;
+        return current == null || current.ended() ? null : current;
+    }
+
+    /** Null unless this is a copy of the catalog. */
+    public @Nullable CatalogMachine catalog() {
+        return machine instanceof CatalogMachine catalog ? catalog : null;
+    }
+
+    /** The leader as Raft knows it here. */
+    @Nullable
+    String leader() {
+        return started() ? group().leader().orElse(null) : null;
+    }
+
+    /** Whether this copy still leads although its engine has failed. */
+    boolean broken() {
+        return broken;
+    }
+
+    CopyReport report() {
+        if (!started()) {
+            return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, "its log to be read");
+        }
+        GroupStatus status = group().status();
+        List<String> lagging = status.copies().stream()
+                .filter(copy -> !copy.caughtUp())
+                .map(GroupStatus.Copy::serverId)
+                .toList();
+        return new CopyReport(
+                shard,
+                leading && !broken && status.role() == GroupStatus.Role.LEADER,
+                !(machine instanceof ShardMachine data) || data.used(),
+                status.term(),
+                status.members(),
+                lagging,
+                status.logBytes(),
+                broken ? "a new leader, since the engine failed" : status.waitingFor());
+    }
+
+    private void elected(long term) {
+        LOG.info("Leading {} in term {}", Shard.label(shard), term);
+        leading = true;
+        context.tally().terms.increment();
+        context.leaders().elected(shard, term);
+    }
+
+    private void deposed() {
+        LOG.info("No longer leading {}", Shard.label(shard));
+        leading = false;
+        broken = false;
+        context.leaders().deposed(shard);
+    }
+
+    private final class CatalogTerms implements CatalogMachine.Leading {
+        private Runnable endDuty = () -> {};
+
+        @Override
+        public void began(CatalogMachine catalog, long term) {
+            endDuty = context.duty().begin(catalog, Copy.this::group, term);
+            elected(term);
+        }
+
+        @Override
+        public void ended() {
+            deposed();
+            endDuty.run();
+        }
+    }
+
+    private final class EngineTerms implements ShardMachine.Leading, EngineHost.Surroundings {
+        @Override
+        public synchronized void began(long term, Engine engine, Map<String, Long> fences) {
+            EngineHost next = new EngineHost(shard, term, engine, fences, this, context.tally());
+            host = next;
+            elected(term);
+            next.start();
+        }
+
+        @Override
+        public synchronized void ended() {
+            EngineHost last = host;
+            host = null;
+            deposed();
+            if (last != null) {
+                last.end();
+            }
+        }
+
+        @Override
+        public synchronized void broke(EngineHost failed) {
+            if (failed.equals(host)) {
+                broken = true;
+                context.leaders().deposed(shard);
+            }
+        }
+
+        @Override
+        public Group group() {
+            return Copy.this.group();
+        }
+
+        @Override
+        public void send(long term, Turn.Frame frame) {
+            context.frames().send(shard, term, frame);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tidelock.cluster.shard;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.cluster.rpc.Channels;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.replication.Transport;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Carries frames between engines. A message is the two shards, the sender's term, and the frame. */
+final class Frames {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
+
+    private final Transport transport;
+    private final Leaders leaders;
+    private final IntFunction<@Nullable Copy> copies;
+    private final Tally tally;
+
+    Frames(Transport transport, Leaders leaders, IntFunction<@Nullable Copy> copies, Tally tally) {
+        this.transport = transport;
+        this.leaders = leaders;
+        this.copies = copies;
+        this.tally = tally;
+        transport.onMessage(Channels.FRAMES, this::receive);
+    }
+
+    void send(int fromShard, long term, Turn.Frame frame) {
+        String server = leaders.bestGuess(frame.shard());
+        if (server == null) {
+            tally.framesDropped.increment();
+            return;
+        }
+        ByteBuffer message = ByteBuffer.allocate(HEADER_BYTES + frame.bytes().size());
+        frame.bytes().copyTo(message.putInt(frame.shard()).putInt(fromShard).putLong(term));
+        transport.send(server, Channels.FRAMES, message.array());
+    }
+
+    private void receive(String from, byte[] message) {
+        ByteBuffer header = ByteBuffer.wrap(message);
+        int shard = header.getInt();
+        leaders.claimed(header.getInt(), from, header.getLong());
+        Copy copy = copies.apply(shard);
+        EngineHost host = copy == null ? null : copy.host();
+        if (host == null) {
+            tally.framesDropped.increment();
+            leaders.redirect(from, shard, copy == null ? null : copy.leader());
+        } else {
+            host.receive(UnsafeByteOperations.unsafeWrap(message, HEADER_BYTES, message.length - HEADER_BYTES));
+        }
+    }
+}

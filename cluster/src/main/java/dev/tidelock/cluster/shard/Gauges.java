@@ -1,0 +1,127 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.Reading;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.End;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** This server's figures for monitoring. Engines are sampled on their own threads, so that reading never waits. */
+public final class Gauges {
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    private record Sample(long term, Map<String, Long> counters, List<PartReport> parts) {}
+
+    private final Copies copies;
+    private final Tally tally;
+    private final Map<Integer, Sample> samples = new ConcurrentHashMap<>();
+    // An engine counts from the start of its term; these go on across terms.
+    private final Map<String, Long> engineTotals = new ConcurrentHashMap<>();
+    private volatile List<CopyReport> reports = List.of();
+    private volatile long catalogVersion;
+
+    public Gauges(Copies copies, Tally tally) {
+        this.copies = copies;
+        this.tally = tally;
+    }
+
+    void sample(Catalog catalog, List<CopyReport> latest) {
+        reports = latest;
+        catalogVersion = catalog.version();
+        samples.keySet().removeIf(shard -> copies.host(shard) == null);
+        for (CopyReport report : latest) {
+            EngineHost host = copies.host(report.shard());
+            if (host != null && report.used() && !host.full()) {
+                host.submit(0, engine -> record(host, engine.admin()));
+            }
+        }
+    }
+
+    private void record(EngineHost host, Admin admin) {
+        Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.report());
+        Sample before = samples.put(host.shard(), now);
+        Map<String, Long> earlier = before != null && before.term() == now.term() ? before.counters() : Map.of();
+        now.counters().forEach((name, count) -> engineTotals.merge(name, count - earlier.getOrDefault(name, 0L), Long::sum));
+    }
+
+    public List<Reading> readings() {
+        List<Reading> all = new ArrayList<>(List.of(
+                counter("leader_terms", "Times that this server became a leader", tally.terms.sum()),
+                counter("engine_failures", "Terms ended by a broken invariant", tally.engineFailures.sum()),
+                counter("records", "Records appended by the shards led here", tally.records.sum()),
+                counter("record_bytes", "Bytes in those records", tally.recordBytes.sum()),
+                counter("commit_seconds", "Time until those records committed", seconds(tally.commitNanos.sum())),
+                counter("turn_seconds", "Time that engines spent in turns", seconds(tally.turnNanos.sum())),
+                counter("frames_sent", "Frames sent to other shards", tally.framesSent.sum()),
+                counter("frames_dropped", "Frames that found no leader or no room", tally.framesDropped.sum()),
+                new Reading("catalog_version", "The catalog as known here", false, Map.of(), (double) catalogVersion)));
+        new TreeMap<>(engineTotals).forEach((name, count) -> {
+            String words = name.replaceAll("([a-z])([A-Z])", "$1 $2").toLowerCase(Locale.ROOT);
+            all.add(counter(words.replaceAll("[^a-z0-9]", "_"), "Engines here: " + words.replace('_', ' '), count));
+        });
+        reports.forEach(report -> addShard(all, report));
+        addConnectors(all);
+        return all;
+    }
+
+    private void addShard(List<Reading> all, CopyReport report) {
+        Map<String, String> labels = Map.of("shard", Integer.toString(report.shard()));
+        EngineHost host = copies.host(report.shard());
+        all.add(gauge("shard_leader", "1 if this copy leads", labels, report.leading() ? 1 : 0));
+        all.add(gauge("shard_waiting", "1 if this copy takes no full part", labels, report.waitingFor() == null ? 0 : 1));
+        all.add(gauge("lagging_copies", "Copies behind this leader", labels, report.lagging().size()));
+        all.add(gauge("log_bytes", "The log on this disk", labels, report.logBytes()));
+        all.add(gauge("inbox_bytes", "Input that waits for the engine", labels, host == null ? 0 : host.inboxBytes()));
+    }
+
+    private void addConnectors(List<Reading> all) {
+        Map<String, List<PartReport>> connectors = new TreeMap<>();
+        samples.values().stream()
+                .flatMap(sample -> sample.parts().stream())
+                .filter(part -> !part.frozen())
+                .forEach(part -> connectors
+                        .computeIfAbsent(part.connector(), _ -> new ArrayList<>())
+                        .add(part));
+        connectors.forEach((name, parts) -> {
+            Map<String, String> labels = Map.of("connector", name);
+            Predicate<End.Kind> reading = kind -> kind == End.Kind.POP;
+            long inDoubt = parts.stream().mapToLong(PartReport::inDoubt).sum();
+            long items = sum(parts, reading, PartReport.EndReport::waiting);
+            long places = sum(parts, reading, PartReport.EndReport::capacity);
+            long waiting = sum(parts, End.Kind::port, PartReport.EndReport::waiting);
+            all.add(gauge("in_doubt_rounds", "Prepared rounds that wait for a decision", labels, inDoubt));
+            all.add(gauge("buffer_items", "Items in the buffers read here", labels, items));
+            all.add(gauge("buffer_capacity", "Places in the buffers read here", labels, places));
+            all.add(gauge("waiting_operations", "Puts and takes that wait for a step", labels, waiting));
+        });
+    }
+
+    private static long sum(
+            List<PartReport> parts, Predicate<End.Kind> kinds, ToLongFunction<PartReport.EndReport> figure) {
+        return parts.stream()
+                .flatMap(part -> part.ends().stream())
+                .filter(end -> kinds.test(end.kind()))
+                .mapToLong(figure)
+                .sum();
+    }
+
+    private static double seconds(long nanos) {
+        return nanos / NANOS_PER_SECOND;
+    }
+
+    private static Reading counter(String name, String help, Number value) {
+        return new Reading(name, help, true, Map.of(), value.doubleValue());
+    }
+
+    private static Reading gauge(String name, String help, Map<String, String> labels, long value) {
+        return new Reading(name, help, false, labels, (double) value);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a leader here should give its shard to another copy. It needs no word from the catalog's leader. */
+final class Handovers {
+    private static final Logger LOG = LoggerFactory.getLogger(Handovers.class);
+    private static final Duration FLAP_WINDOW = Duration.ofMinutes(1);
+    private static final int MAX_DOUBLINGS = 5;
+    private static final Duration PARTING_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration BROKEN_PAUSE = Duration.ofMillis(500);
+
+    /** The state of one shard's way back to its preferred leader. */
+    private static final class Return {
+        @Nullable
+        Deadline due;
+
+        CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
+        Deadline calm = Deadline.after(Duration.ZERO);
+        int doublings;
+    }
+
+    private final String self;
+    private final Copies copies;
+    private final Duration returnAfter;
+    private final Map<Integer, Return> returns = new HashMap<>();
+
+    Handovers(String self, Copies copies, Duration returnAfter) {
+        this.self = self;
+        this.copies = copies;
+        this.returnAfter = returnAfter;
+    }
+
+    /** A member other than this server that has caught up, from among {@code wanted} and in that order. */
+    static Optional<String> successor(String self, CopyReport report, List<String> wanted) {
+        return wanted.stream()
+                .filter(server -> !server.equals(self)
+                        && report.members().contains(server)
+                        && !report.lagging().contains(server))
+                .findFirst();
+    }
+
+    void review(Catalog catalog) {
+        for (Copy copy : copies.all()) {
+            Shard shard = catalog.shards().get(copy.shard());
+            if (copy.broken()) {
+                abandon(copy);
+            } else if (shard != null && shard.id() != Shard.CATALOG) {
+                returnHome(copy, shard.intended().getFirst());
+            }
+        }
+    }
+
+    private void returnHome(Copy copy, String preferred) {
+        Return state = returns.computeIfAbsent(copy.shard(), _ -> new Return());
+        if (copy.host() == null || preferred.equals(self) || !state.transfer.isDone()) {
+            state.due = null;
+            return;
+        }
+        CopyReport report = copy.report();
+        if (successor(self, report, List.of(preferred)).isEmpty()) {
+            state.due = null;
+            return;
+        }
+        if (state.due == null) {
+            // Each return that does not last doubles the wait for the next. An unused shard has nobody to disturb.
+            state.doublings = state.calm.passed() ? 0 : state.doublings;
+            state.due = Deadline.after(report.used() ? returnAfter.multipliedBy(1L << state.doublings) : Duration.ZERO);
+        }
+        if (state.due.passed()) {
+            LOG.info("Giving shard {} back to {}", copy.shard(), preferred);
+            state.due = null;
+            if (report.used()) {
+                state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);
+                state.calm = Deadline.after(FLAP_WINDOW);
+            }
+            state.transfer = copy.group().transferLeadership(preferred);
+        }
+    }
+
+    /** A new engine needs a new term. If no other copy takes over, restarting this one brings that about. */
+    private void abandon(Copy copy) {
+        Waiting.done(handOver(copy, copy.report().members()), PARTING_PATIENCE);
+        if (copy.broken()) {
+            copies.restart(copy, "a restart, since the engine failed", BROKEN_PAUSE);
+        }
+    }
+
+    /** Before a planned stop: spares the shards led here an election timeout. */
+    void handOverAll(Catalog catalog) {
+        CompletableFuture<?>[] transfers = copies.all().stream()
+                .filter(copy -> copy.report().leading())
+                .map(copy -> handOver(copy, catalog.copies(copy.shard())))
+                .toArray(CompletableFuture<?>[]::new);
+        Waiting.done(CompletableFuture.allOf(transfers), PARTING_PATIENCE);
+    }
+
+    private CompletableFuture<Void> handOver(Copy copy, List<String> wanted) {
+        return successor(self, copy.report(), wanted)
+                .map(copy.group()::transferLeadership)
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+    }
+}

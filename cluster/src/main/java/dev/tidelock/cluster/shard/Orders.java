@@ -1,0 +1,75 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.Part;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** What the catalog's leader tells a shard's leader to do to a part. Each order is answered once it is saved. */
+public final class Orders {
+    /**
+     * The part that an order is about.
+     *
+     * @param stamp the version of the catalog that began the stage which gives the order
+     */
+    public record Target(int shard, String connector, long deployment, long stamp) {}
+
+    /** Starts a part. */
+    public record Install(Target target, Part part, List<Holding> holdings) {}
+
+    /** What a drained part holds. */
+    public record Holdings(List<Holding> all) {}
+
+    public static final Method<Install, Boolean> INSTALL = new Method<>("install", Install.class, Boolean.class);
+
+    /** Answers whether the part was frozen and drained already. */
+    public static final Method<Target, Boolean> FREEZE = new Method<>("freeze", Target.class, Boolean.class);
+
+    public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
+    public static final Method<Target, Holdings> EXPORT = new Method<>("export", Target.class, Holdings.class);
+    public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
+    public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
+
+    private final Copies copies;
+
+    public Orders(Copies copies) {
+        this.copies = copies;
+    }
+
+    public void serve(Calls calls) {
+        calls.serve(INSTALL, order -> obey(order.target(), (admin, done) ->
+                admin.install(order.part(), order.holdings(), () -> done.complete(true))));
+        calls.serve(FREEZE, target -> obey(target, (admin, done) -> {
+            boolean drained = admin.report().stream()
+                    .filter(part -> part.deployment() == target.deployment())
+                    .allMatch(PartReport::drained);
+            admin.freeze(target.deployment(), true, () -> done.complete(drained));
+        }));
+        calls.serve(THAW, target -> obey(target, (admin, done) ->
+                admin.freeze(target.deployment(), false, () -> done.complete(true))));
+        calls.serve(EXPORT, target -> obey(target, (admin, done) ->
+                admin.export(target.deployment(), holdings -> done.complete(new Holdings(holdings)))));
+        calls.serve(DISCARD, target -> obey(target, (admin, done) ->
+                admin.discard(target.deployment(), () -> done.complete(true))));
+        calls.serve(REMOVE, target -> obey(target, (admin, done) ->
+                admin.remove(target.deployment(), () -> done.complete(true))));
+    }
+
+    private <T> T obey(Target target, BiConsumer<Admin, CompletableFuture<T>> order) {
+        EngineHost host = copies.requireHost(target.shard());
+        return Waiting.result(host.<T>ask((engine, done) -> {
+            if (host.admits(target.connector(), target.stamp())) {
+                order.accept(engine.admin(), done);
+            } else {
+                done.completeExceptionally(
+                        Waiting.unavailable("a later order about " + target.connector() + " has been given"));
+            }
+        }));
+    }
+}

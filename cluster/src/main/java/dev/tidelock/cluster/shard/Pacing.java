@@ -1,0 +1,47 @@
+package dev.tidelock.cluster.shard;
+
+/**
+ * How long a shard lets inputs gather after a turn that sent or logged something. A record costs three fsyncs and four
+ * messages whatever it holds, so a busy shard makes fewer and larger ones, while a quiet one adds no delay.
+ */
+final class Pacing {
+    /** The load is the number of inputs in about this long. */
+    private static final double WINDOW_NANOS = 50e6;
+
+    /** Up to this load, 1,000 inputs a second, there is no gap. */
+    private static final double QUIET_INPUTS = 50;
+
+    /** From this load on, 9,000 inputs a second, the gap is {@link #BUSY_GAP_NANOS}. */
+    private static final double BUSY_INPUTS = 450;
+
+    private static final long BUSY_GAP_NANOS = 2_000_000;
+    private static final long MAX_GAP_NANOS = 3_000_000;
+
+    private double load;
+    private long loadAtNanos;
+    private long commitNanos;
+    private long outputAtNanos = Long.MIN_VALUE / 2;
+
+    void turned(long nowNanos, int inputs, boolean output) {
+        load = load * Math.exp((loadAtNanos - nowNanos) / WINDOW_NANOS) + inputs;
+        loadAtNanos = nowNanos;
+        if (output) {
+            outputAtNanos = nowNanos;
+        }
+    }
+
+    void committed(long tookNanos) {
+        commitNanos += (tookNanos - commitNanos) / 8;
+    }
+
+    /** The earliest time for the next turn. */
+    long nextTurnNanos(int uncommittedRecords) {
+        double busy = Math.clamp((load - QUIET_INPUTS) / (BUSY_INPUTS - QUIET_INPUTS), 0, 1);
+        long gap = (long) (busy * BUSY_GAP_NANOS);
+        if (uncommittedRecords > 0) {
+            // When commits are slow, for distance or for lack of CPU, a longer gap is a small part of the wait.
+            gap = Math.max(gap, Math.min(commitNanos / 3, MAX_GAP_NANOS));
+        }
+        return outputAtNanos + gap;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Questions about what this server runs. They change nothing. */
+public final class Queries {
+    private static final Logger LOG = LoggerFactory.getLogger(Queries.class);
+    private static final Duration FILL_PATIENCE = Duration.ofMillis(400);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final long ITEM_BYTES = 1 << 20;
+
+    /** One shard's part of a deployment. */
+    public record PartOf(int shard, long deployment) {}
+
+    /** Empty if the part is not there. */
+    public record Ends(List<PartReport.EndReport> all) {}
+
+    /** Asks for a buffer's oldest items. */
+    public record ItemsOf(PartOf part, String buffer, int limit) {}
+
+    /** JSON texts: as many as fit in about a megabyte, and at least one. */
+    public record Items(List<String> all) {}
+
+    /** Asks the shard of {@code part} about an end that lies at {@code place}. */
+    public record WhyOf(PartOf part, Layout.Place place, End.Kind kind, String name) {}
+
+    /** A server's copies, and the buffers that are read at the shards it leads. */
+    public record Survey(List<CopyReport> copies, List<Fill> fills) {}
+
+    /** How many items a buffer holds. */
+    public record Fill(long deployment, String buffer, long items) {}
+
+    public static final Method<PartOf, Ends> ENDS = new Method<>("ends", PartOf.class, Ends.class);
+    public static final Method<ItemsOf, Items> ITEMS = new Method<>("items", ItemsOf.class, Items.class);
+    public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.class, Explanation.class);
+
+    /** The request says whether fills are wanted. */
+    public static final Method<Boolean, Survey> SURVEY = new Method<>("survey", Boolean.class, Survey.class);
+
+    private final Copies copies;
+
+    public Queries(Copies copies) {
+        this.copies = copies;
+    }
+
+    public void serve(Calls calls) {
+        calls.serve(ENDS, part -> look(part.shard(), PATIENCE, (admin, done) -> done.complete(new Ends(admin.report().stream()
+                .filter(report -> report.deployment() == part.deployment())
+                .flatMap(report -> report.ends().stream())
+                .toList()))));
+        calls.serve(ITEMS, of -> texts(look(of.part().shard(), PATIENCE, (admin, done) ->
+                admin.items(of.part().deployment(), of.buffer(), of.limit(), done::complete))));
+        calls.serve(WHY, of -> look(of.part().shard(), PATIENCE, (admin, done) -> done.complete(
+                admin.why(of.part().deployment(), of.place().region(), of.place().shard(), of.kind(), of.name()))));
+        calls.serve(SURVEY, withFills -> {
+            List<CopyReport> reports = copies.reports();
+            List<Integer> led = reports.stream()
+                    .filter(report -> withFills && report.used() && copies.host(report.shard()) != null)
+                    .map(CopyReport::shard)
+                    .toList();
+            return new Survey(
+                    reports,
+                    calls.answers(led, this::fills).values().stream()
+                            .flatMap(List::stream)
+                            .toList());
+        });
+    }
+
+    private List<Fill> fills(int shard) {
+        List<PartReport> parts = look(shard, FILL_PATIENCE, (admin, done) -> done.complete(admin.report()));
+        return parts.stream()
+                .flatMap(part -> part.ends().stream()
+                        .filter(end -> end.kind() == End.Kind.POP)
+                        .map(end -> new Fill(part.deployment(), end.name(), end.waiting())))
+                .toList();
+    }
+
+    private static Items texts(List<Value> values) {
+        List<String> texts = new ArrayList<>();
+        long bytes = 0;
+        for (int i = 0; i < values.size() && bytes < ITEM_BYTES; i++) {
+            texts.add(values.get(i).toString());
+            bytes += texts.getLast().length();
+        }
+        return new Items(texts);
+    }
+
+    /** A look that throws has changed nothing, so it fails alone and the term goes on. */
+    <T> T look(int shard, Duration patience, BiConsumer<Admin, CompletableFuture<T>> question) {
+        CompletableFuture<T> answer = copies.requireHost(shard).ask((engine, done) -> {
+            try {
+                question.accept(engine.admin(), done);
+            } catch (RuntimeException e) {
+                LOG.error("Shard {} could not answer a question", shard, e);
+                done.completeExceptionally(e);
+            }
+        });
+        return Waiting.result(answer, patience, () -> "shard " + shard + " is too busy to answer");
+    }
+}

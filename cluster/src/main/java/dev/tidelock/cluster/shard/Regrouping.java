@@ -1,0 +1,73 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Changes which servers are the members of a shard's Raft group, when told to. */
+public final class Regrouping {
+    private static final Duration VIEW_PATIENCE = Duration.ofSeconds(3);
+
+    /** Asks the leader to carry out the move that the catalog recorded at version {@code stamp}. */
+    public record Move(int shard, long stamp) {}
+
+    /** Asks a surviving copy to go on with only {@code survivors}. */
+    public record Force(int shard, List<String> survivors) {}
+
+    public static final Method<Move, Boolean> MOVE = new Method<>("move", Move.class, Boolean.class);
+    public static final Method<Force, Boolean> FORCE = new Method<>("force", Force.class, Boolean.class);
+
+    private final String self;
+    private final Copies copies;
+    private final CatalogView view;
+
+    public Regrouping(String self, Copies copies, CatalogView view) {
+        this.self = self;
+        this.copies = copies;
+        this.view = view;
+    }
+
+    public void serve(Calls calls) {
+        calls.serve(MOVE, this::move);
+        calls.serve(FORCE, force -> {
+            Waiting.result(copy(force.shard()).group().forceMembers(force.survivors()));
+            return true;
+        });
+    }
+
+    private boolean move(Move move) {
+        view.awaitAfter(move.stamp() - 1, VIEW_PATIENCE);
+        var shards = view.get().shards();
+        Shard shard = shards.get(move.shard());
+        if (shard == null || shards.stamp(move.shard()) != move.stamp()) {
+            throw Waiting.unavailable("the move is not the one that server " + self + " knows of");
+        }
+        Copy copy = copy(shard.id());
+        CopyReport report = copy.report();
+        if (!report.leading()) {
+            throw Waiting.unavailable("server " + self + " does not lead " + Shard.label(shard.id()));
+        }
+        Optional<String> successor = Handovers.successor(self, report, shard.target());
+        if (!shard.target().contains(self) && successor.isPresent()) {
+            // A handover is quicker than the election that follows when a leader removes itself.
+            Waiting.result(copy.group().transferLeadership(successor.get()));
+            throw Waiting.unavailable("server " + successor.get() + " leads now");
+        }
+        Waiting.result(copy.group().changeMembers(Set.copyOf(shard.target())));
+        return true;
+    }
+
+    private Copy copy(int shard) {
+        Copy copy = copies.get(shard);
+        if (copy == null) {
+            throw Waiting.unavailable("server " + self + " runs no copy of " + Shard.label(shard));
+        }
+        return copy;
+    }
+}

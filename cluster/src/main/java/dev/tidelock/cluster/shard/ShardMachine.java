@@ -1,0 +1,124 @@
+package dev.tidelock.cluster.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.cluster.catalog.UnknownFormatException;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.ShardState;
+import dev.tidelock.replication.StateMachine;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One copy of a shard: the engine's durable state, and for each connector the version of the catalog at which it last
+ * took an order. A record's first byte says which of the two it changes.
+ */
+final class ShardMachine implements StateMachine {
+    private static final int SNAPSHOT_FORMAT = 1;
+    private static final byte ENGINE_RECORD = 1;
+    private static final byte FENCE_RECORD = 2;
+
+    /** Hears of this copy's terms as leader, on the apply thread. */
+    interface Leading {
+        void began(long term, Engine engine, Map<String, Long> fences);
+
+        void ended();
+    }
+
+    private final Leading leading;
+    private final Map<String, Long> fences = new HashMap<>();
+    private ShardState state;
+    private volatile boolean used;
+
+    ShardMachine(int shard, Leading leading) {
+        this.leading = leading;
+        state = ShardState.empty(shard);
+    }
+
+    static byte[] engineRecord(ByteString record) {
+        if (record.isEmpty()) {
+            return new byte[0];
+        }
+        byte[] tagged = new byte[1 + record.size()];
+        tagged[0] = ENGINE_RECORD;
+        record.copyTo(tagged, 1);
+        return tagged;
+    }
+
+    static byte[] fenceRecord(String connector, long stamp) {
+        byte[] name = connector.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(1 + Long.BYTES + name.length)
+                .put(FENCE_RECORD)
+                .putLong(stamp)
+                .put(name)
+                .array();
+    }
+
+    /** Whether anything was ever deployed here. Any thread may ask. */
+    boolean used() {
+        return used;
+    }
+
+    @Override
+    public void apply(ByteBuffer record) {
+        byte kind = record.get();
+        switch (kind) {
+            case ENGINE_RECORD ->
+                state.apply(UnsafeByteOperations.unsafeWrap(
+                        record.array(), record.arrayOffset() + record.position(), record.remaining()));
+            case FENCE_RECORD -> {
+                long stamp = record.getLong();
+                fences.put(StandardCharsets.UTF_8.decode(record).toString(), stamp);
+                used = true;
+            }
+            default -> throw new IllegalStateException("a record of kind " + kind + " needs a later release");
+        }
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        Map<String, Long> captured = Map.copyOf(fences);
+        ShardState.Snapshot snapshot = state.snapshot();
+        return output -> {
+            DataOutputStream header = new DataOutputStream(output);
+            header.writeInt(SNAPSHOT_FORMAT);
+            header.writeInt(captured.size());
+            for (Map.Entry<String, Long> fence : captured.entrySet()) {
+                header.writeUTF(fence.getKey());
+                header.writeLong(fence.getValue());
+            }
+            snapshot.writeTo(output);
+        };
+    }
+
+    @Override
+    public void restore(InputStream snapshot) throws IOException {
+        DataInputStream header = new DataInputStream(snapshot);
+        int format = header.readInt();
+        if (format != SNAPSHOT_FORMAT) {
+            throw new UnknownFormatException("a shard's snapshot", format, SNAPSHOT_FORMAT);
+        }
+        fences.clear();
+        for (int left = header.readInt(); left > 0; left--) {
+            fences.put(header.readUTF(), header.readLong());
+        }
+        used = !fences.isEmpty();
+        state = ShardState.restore(snapshot);
+    }
+
+    @Override
+    public void becameLeader(long term) {
+        leading.began(term, state.lead(term, EngineHost.nowNanos()), fences);
+    }
+
+    @Override
+    public void steppedDown() {
+        leading.ended();
+    }
+}

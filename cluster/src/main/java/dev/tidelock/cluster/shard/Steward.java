@@ -1,0 +1,185 @@
+package dev.tidelock.cluster.shard;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidelock.cluster.Health;
+import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.replication.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that keeps this server in line with its view of the catalog: addresses, the saved view, and copies. */
+public final class Steward implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    private static final Duration ROUND_EVERY = Duration.ofMillis(250);
+    private static final Duration UNREADY_ROUND_EVERY = Duration.ofMillis(50);
+    private static final Duration CHORES_EVERY = Duration.ofSeconds(1);
+
+    private final String self;
+    private final Transport transport;
+    private final DataFolder folder;
+    private final CatalogView view;
+    private final Copies copies;
+    private final Leaders leaders;
+    private final Gauges gauges;
+    private final Handovers handovers;
+    private final Semaphore wake = new Semaphore(0);
+    private final Thread thread = Thread.ofPlatform().name("steward").daemon().unstarted(this::run);
+    private volatile boolean closed;
+    private volatile List<String> founders = List.of();
+    private volatile Health health = new Health(false, "waiting for the founding servers");
+
+    // Owned by the thread.
+    private long savedVersion;
+    private long assignedVersion;
+    private boolean housed;
+    private Deadline chores = Deadline.after(Duration.ZERO);
+
+    // Guarded by this.
+    private long addressedVersion;
+
+    public Steward(
+            MemberConfig config,
+            Transport transport,
+            DataFolder folder,
+            CatalogView view,
+            Copies copies,
+            Leaders leaders,
+            Gauges gauges) {
+        this.self = config.self().id();
+        this.transport = transport;
+        this.folder = folder;
+        this.view = view;
+        this.copies = copies;
+        this.leaders = leaders;
+        this.gauges = gauges;
+        handovers = new Handovers(self, copies, config.timing().returnAfter());
+        savedVersion = view.get().version();
+    }
+
+    public void start() {
+        view.onChange(() -> {
+            learnAddresses();
+            wake.release();
+        });
+        learnAddresses();
+        thread.start();
+    }
+
+    /** Starts the catalog of a new cluster. */
+    public void found(List<String> servers) {
+        founders = servers;
+        wake.release();
+    }
+
+    public Health health() {
+        return health;
+    }
+
+    private synchronized void learnAddresses() {
+        Catalog catalog = view.get();
+        if (addressedVersion == 0 && view.known()) {
+            transport.setClusterId(catalog.clusterId());
+        }
+        catalog.servers().rows().forEach((id, row) -> {
+            if (row.stamp() > addressedVersion && !id.equals(self)) {
+                transport.setAddress(id, row.value().server().peer());
+            }
+        });
+        addressedVersion = catalog.version();
+    }
+
+    private void run() {
+        while (!closed) {
+            try {
+                round();
+            } catch (RuntimeException e) {
+                LOG.error("Could not look after this server's copies", e);
+            }
+            boolean settling = housed && !health.ready();
+            var _ = Uninterruptibles.tryAcquireUninterruptibly(wake, settling ? UNREADY_ROUND_EVERY : ROUND_EVERY);
+            wake.drainPermits();
+        }
+    }
+
+    private void round() {
+        // Read in this order, so that a confirmed view is at least as late as the answer that confirmed it.
+        boolean confirmed = view.confirmed();
+        Catalog catalog = view.get();
+        if (catalog.version() == 0) {
+            if (!founders.isEmpty()) {
+                copies.start(Shard.CATALOG, founders);
+            }
+            return;
+        }
+        boolean choresDue = chores.passed();
+        if (choresDue || catalog.version() != assignedVersion) {
+            assignedVersion = catalog.version();
+            save(catalog);
+            if (confirmed) {
+                copies.destroyUnassigned(catalog);
+            }
+            copies.startAssigned(catalog);
+            housed = catalog.servers().get(self) != null
+                    && catalog.serversWithoutShard().stream()
+                            .noneMatch(server -> server.id().equals(self));
+        }
+        if (choresDue) {
+            chores = Deadline.after(CHORES_EVERY);
+            copies.closeStopped();
+            List<CopyReport> reports = copies.reports();
+            // A copy that lost its disk may know nobody else from whom to learn the catalog.
+            reports.forEach(report -> report.lagging().forEach(server -> leaders.claim(report.shard(), server)));
+            gauges.sample(catalog, reports);
+        }
+        handovers.review(catalog);
+        health = judge(catalog);
+    }
+
+    private void save(Catalog catalog) {
+        if (catalog.version() > savedVersion) {
+            try {
+                folder.save(catalog);
+                savedVersion = catalog.version();
+            } catch (IOException e) {
+                LOG.warn("Could not save the catalog: {}", e.toString());
+            }
+        }
+    }
+
+    private Health judge(Catalog catalog) {
+        Enrolment enrolment = catalog.servers().get(self);
+        if (enrolment == null || enrolment.state() == Enrolment.State.REMOVED) {
+            return new Health(false, "waiting for the catalog to let this server in");
+        }
+        if (!housed) {
+            return new Health(false, "waiting for the expected servers to join");
+        }
+        for (int shard : copies.stored()) {
+            Copy copy = copies.get(shard);
+            if (shard != Shard.CATALOG && (copy == null || copy.leader() == null)) {
+                return new Health(false, "waiting for shard " + shard + " to have a leader");
+            }
+        }
+        return new Health(true, "ready");
+    }
+
+    /** Stops the thread, and hands over the shards led here. */
+    @Override
+    public void close() {
+        closed = true;
+        wake.release();
+        Uninterruptibles.joinUninterruptibly(thread);
+        health = new Health(false, "stopping");
+        handovers.handOverAll(view.get());
+    }
+}
