@@ -89,7 +89,8 @@ public final class AdminDesk implements ClusterAdmin {
                         .toList()
                 : List.of(catalog.requireDeployed(request.connector()));
         List<String> servers = Stream.concat(
-                        catalog.members().stream().map(enrolment -> enrolment.server().id()),
+                        catalog.members().stream()
+                                .map(enrolment -> enrolment.server().id()),
                         catalog.copies(Shard.CATALOG).stream())
                 .distinct()
                 .toList();

@@ -40,8 +40,9 @@ final class Census {
         this.surveys = surveys;
         members = catalog.members();
         surveys.forEach((server, survey) -> {
-            survey.copies().forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
-                    .put(server, copy));
+            survey.copies()
+                    .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
+                            .put(server, copy));
             survey.fills().forEach(fill -> fills.put(new BufferName(fill.deployment(), fill.buffer()), fill.items()));
         });
     }
@@ -57,9 +58,13 @@ final class Census {
         Map<Integer, Status.ShardStatus> shards = new HashMap<>();
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
-        int unmade = Math.max(catalog.serversWithoutShard().size(), catalog.dataShards().isEmpty() ? 1 : 0);
-        long waiting = shards.values().stream().filter(shard -> shard.waitingFor() != null).count();
-        long leaderless = shards.values().stream().filter(shard -> shard.leader() == null).count();
+        int unmade = Math.max(
+                catalog.serversWithoutShard().size(), catalog.dataShards().isEmpty() ? 1 : 0);
+        long waiting = shards.values().stream()
+                .filter(shard -> shard.waitingFor() != null)
+                .count();
+        long leaderless =
+                shards.values().stream().filter(shard -> shard.leader() == null).count();
         return new Status.Reply(
                 members.stream()
                         .sorted(Comparator.comparing(Enrolment::server, Server.IN_ORDER))
@@ -68,7 +73,9 @@ final class Census {
                 unmade + (int) waiting,
                 unmade + (int) leaderless,
                 Objects.requireNonNull(shards.get(Shard.CATALOG)),
-                catalog.dataShards().stream().map(shard -> shards.get(shard.id())).toList(),
+                catalog.dataShards().stream()
+                        .map(shard -> shards.get(shard.id()))
+                        .toList(),
                 deployments.stream().map(this::status).toList());
     }
 

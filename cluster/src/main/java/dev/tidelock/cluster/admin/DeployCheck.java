@@ -45,7 +45,8 @@ final class DeployCheck {
                 connector.nodes(),
                 connector.ports(),
                 connector.channels().stream()
-                        .map(channel -> new Connector.Channel(channel.primitive(), channel.inputs(), channel.outputs(), ""))
+                        .map(channel ->
+                                new Connector.Channel(channel.primitive(), channel.inputs(), channel.outputs(), ""))
                         .toList());
     }
 

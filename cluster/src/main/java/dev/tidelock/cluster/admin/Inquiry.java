@@ -54,7 +54,8 @@ final class Inquiry {
                     ClusterException.Kind.NOT_FOUND, "connector " + deployment.name() + " has no port '" + port + "'");
         }
         if (deployment.stage() != Deployment.Stage.RUNNING) {
-            String text = "connector " + deployment.name() + " is " + deployment.stage().word();
+            String text = "connector " + deployment.name() + " is "
+                    + deployment.stage().word();
             return List.of(new Why.Cause("structure", deployment.name(), null, text));
         }
         Set<Explanation.Cause> causes = new LinkedHashSet<>();
@@ -64,8 +65,9 @@ final class Inquiry {
                 List.of(new EndAt(at.place(), at.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port));
         while (!wave.isEmpty() && !deadline.passed()) {
             asked.addAll(wave);
-            List<Explanation.Cause> found =
-                    calls.all(wave, this::explain).stream().flatMap(List::stream).toList();
+            List<Explanation.Cause> found = calls.all(wave, this::explain).stream()
+                    .flatMap(List::stream)
+                    .toList();
             causes.addAll(found);
             wave = found.stream()
                     .flatMap(cause -> farEnd(cause).stream())
@@ -83,7 +85,8 @@ final class Inquiry {
         Set<Explanation.Cause> known = new LinkedHashSet<>();
         Set<Integer> asked = new HashSet<>();
         for (int shard = end.place().shard(); shard != -1 && asked.add(shard); ) {
-            var question = new Queries.WhyOf(new Queries.PartOf(shard, layout.id()), end.place(), end.kind(), end.name());
+            var question =
+                    new Queries.WhyOf(new Queries.PartOf(shard, layout.id()), end.place(), end.kind(), end.name());
             try {
                 Explanation answer = leaderCalls.call(shard, Queries.WHY, question, ASK_PATIENCE);
                 known = new LinkedHashSet<>(answer.causes());
@@ -105,7 +108,9 @@ final class Inquiry {
     }
 
     private Optional<Layout.BufferPlace> buffer(String name) {
-        return layout.buffers().stream().filter(buffer -> buffer.name().equals(name)).findFirst();
+        return layout.buffers().stream()
+                .filter(buffer -> buffer.name().equals(name))
+                .findFirst();
     }
 
     private Set<String> copiesOfUnreachable(Set<Explanation.Cause> causes) {

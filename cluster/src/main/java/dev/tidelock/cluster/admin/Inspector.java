@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.admin;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Port;
@@ -22,9 +25,6 @@ import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import dev.tidelock.cluster.ClusterException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -95,7 +95,10 @@ final class Inspector {
                 deployment.name(),
                 buffers.stream().filter(buffer -> !holdsDeadLetters(buffer)).toList(),
                 deadLetters(buffers.stream().filter(Inspector::holdsDeadLetters).toList()),
-                all(parts).filter(end -> end.kind().port()).map(Inspector::clients).toList(),
+                all(parts)
+                        .filter(end -> end.kind().port())
+                        .map(Inspector::clients)
+                        .toList(),
                 layout.shards().stream()
                         .filter(shard -> !parts.containsKey(shard))
                         .map(shard -> "shard " + shard + ", last led by " + leaders.lastKnown(shard))
@@ -156,8 +159,12 @@ final class Inspector {
                         .forEach(end -> nodes.put(
                                 new EndName(end.kind(), end.name()),
                                 indices.getOrDefault(fragment.nodes().get(end.node()), End.NO_NODE))));
-        definition.connector().ports().forEach(port -> nodes.put(
-                new EndName(port.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port.name()), port.node()));
+        definition
+                .connector()
+                .ports()
+                .forEach(port -> nodes.put(
+                        new EndName(port.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port.name()),
+                        port.node()));
         return nodes;
     }
 
@@ -173,11 +180,14 @@ final class Inspector {
 
     private static Inspect.BufferContent content(EndReport end, Queries.Items items) {
         return new Inspect.BufferContent(
-                end.name(), end.waiting(), end.capacity(), items.all().stream().map(Inspect.Item::new).toList());
+                end.name(),
+                end.waiting(),
+                end.capacity(),
+                items.all().stream().map(Inspect.Item::new).toList());
     }
 
     private static boolean holdsDeadLetters(Inspect.BufferContent buffer) {
-        return buffer.name().startsWith(Connector.DEAD_LETTER);
+        return buffer.name().contains("->" + Connector.DEAD_LETTER);
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */
@@ -185,7 +195,11 @@ final class Inspector {
         return new Inspect.BufferContent(
                 Connector.DEAD_LETTER,
                 buffers.stream().mapToLong(Inspect.BufferContent::fill).sum(),
-                (int) Math.min(Integer.MAX_VALUE, buffers.stream().mapToLong(Inspect.BufferContent::capacity).sum()),
+                (int) Math.min(
+                        Integer.MAX_VALUE,
+                        buffers.stream()
+                                .mapToLong(Inspect.BufferContent::capacity)
+                                .sum()),
                 buffers.stream().flatMap(buffer -> buffer.items().stream()).toList());
     }
 

@@ -48,11 +48,11 @@ final class Recovery {
         }
         catalog.requireServer(request.server());
         Census census = Census.take(catalog, calls, everyone, false);
-        List<String> survivors = shard.copies().stream()
-                .filter(census.copies(id)::containsKey)
+        List<String> survivors =
+                shard.copies().stream().filter(census.copies(id)::containsKey).toList();
+        List<String> lost = shard.copies().stream()
+                .filter(server -> !survivors.contains(server))
                 .toList();
-        List<String> lost =
-                shard.copies().stream().filter(server -> !survivors.contains(server)).toList();
         // A repeat finds a leader that the first attempt brought about, and must still record it.
         boolean forced = census.leader(id)
                 .map(census.copies(id)::get)
@@ -87,7 +87,8 @@ final class Recovery {
         }
         leaders.call(Shard.CATALOG, Controller.FORCED, force, PATIENCE);
         return new Membership.Reply(
-                request.server(), label + " runs on " + String.join(", ", survivors) + ", and gets new copies by itself");
+                request.server(),
+                label + " runs on " + String.join(", ", survivors) + ", and gets new copies by itself");
     }
 
     private static ClusterException refuse(String message) {

@@ -51,7 +51,9 @@ final class Tracer {
             return;
         }
         calls.answers(deployment.layout().shards(), shard -> {
-                    var poll = new Taps.Poll(reader, new Queries.PartOf(shard, deployment.layout().id()));
+                    var poll = new Taps.Poll(
+                            reader,
+                            new Queries.PartOf(shard, deployment.layout().id()));
                     return leaders.call(shard, Taps.POLL, poll, POLL_PATIENCE);
                 })
                 .values()

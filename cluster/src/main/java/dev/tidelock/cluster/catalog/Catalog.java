@@ -101,7 +101,8 @@ public record Catalog(
     public Deployment requireDeployed(@Nullable String name) {
         Deployment deployment = name == null ? null : deployed(name);
         if (deployment == null) {
-            throw new ClusterException(ClusterException.Kind.NOT_FOUND, "no connector named '" + name + "' is deployed");
+            throw new ClusterException(
+                    ClusterException.Kind.NOT_FOUND, "no connector named '" + name + "' is deployed");
         }
         return deployment;
     }

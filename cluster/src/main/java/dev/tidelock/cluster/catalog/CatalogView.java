@@ -17,10 +17,8 @@ public final class CatalogView {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     // Most followers ask for the same span, and a thousand may do so at once.
-    private final ConcurrentMap<Span, ByteString> deltas = CacheBuilder.newBuilder()
-            .maximumSize(16)
-            .<Span, ByteString>build()
-            .asMap();
+    private final ConcurrentMap<Span, ByteString> deltas =
+            CacheBuilder.newBuilder().maximumSize(16).<Span, ByteString>build().asMap();
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;

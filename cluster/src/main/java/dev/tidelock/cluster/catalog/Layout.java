@@ -48,8 +48,9 @@ public record Layout(
 
     /** All that must be remembered of a layout that no longer runs. */
     Layout retired() {
-        List<PartPlace> idle =
-                parts.stream().map(part -> new PartPlace(part.shard(), 0, List.of())).toList();
+        List<PartPlace> idle = parts.stream()
+                .map(part -> new PartPlace(part.shard(), 0, List.of()))
+                .toList();
         return new Layout(id, digest, size, idle, Map.of(), List.of(), List.of());
     }
 }

@@ -43,7 +43,8 @@ public final class Controller implements Copy.CatalogDuty {
      */
     public record Checked(Deploy request, String digest) {}
 
-    public static final Method<Checked, Deploy.Reply> DEPLOY = new Method<>("deploy", Checked.class, Deploy.Reply.class);
+    public static final Method<Checked, Deploy.Reply> DEPLOY =
+            new Method<>("deploy", Checked.class, Deploy.Reply.class);
     public static final Method<Undeploy, Undeploy.Reply> UNDEPLOY =
             new Method<>("undeploy", Undeploy.class, Undeploy.Reply.class);
     public static final Method<Membership.Drain, Membership.Reply> DRAIN =

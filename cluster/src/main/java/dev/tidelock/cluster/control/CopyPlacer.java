@@ -62,7 +62,8 @@ final class CopyPlacer {
     /** The copies that the shard should have next, one change away from those it has; empty if they are right. */
     Optional<List<String>> next(Shard shard) {
         List<String> copies = shard.copies();
-        Optional<String> gone = copies.stream().filter(server -> !isActive(server)).findFirst();
+        Optional<String> gone =
+                copies.stream().filter(server -> !isActive(server)).findFirst();
         Optional<List<String>> next;
         if (gone.isPresent()) {
             next = without(shard, gone.get());
@@ -142,7 +143,8 @@ final class CopyPlacer {
                         .thenComparingInt(server -> held(server.id()))
                         // Scatters the shards of one machine, so that many machines take over when it fails.
                         .thenComparingInt(server -> Hashing.murmur3_32_fixed()
-                                .hashLong(((long) shard.id() << Integer.SIZE) + server.id().hashCode())
+                                .hashLong(((long) shard.id() << Integer.SIZE)
+                                        + server.id().hashCode())
                                 .asInt()));
     }
 

@@ -36,7 +36,8 @@ final class Departures {
             return new Membership.Reply(server, "server " + server + " takes copies again");
         }
         empty(server);
-        return new Membership.Reply(server, "server " + server + " holds no copies, and gets none until this is undone");
+        return new Membership.Reply(
+                server, "server " + server + " holds no copies, and gets none until this is undone");
     }
 
     Membership.Reply remove(Membership.Remove request) {
@@ -61,7 +62,8 @@ final class Departures {
                 List<String> left = held(catalog, server).stream()
                         .map(shard -> Shard.label(shard.id()))
                         .toList();
-                throw Waiting.unavailable("server " + server + " is still draining: it holds " + String.join(", ", left));
+                throw Waiting.unavailable(
+                        "server " + server + " is still draining: it holds " + String.join(", ", left));
             }
             view.awaitAfter(catalog.version(), deadline.left());
         }

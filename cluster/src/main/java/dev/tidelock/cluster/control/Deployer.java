@@ -71,7 +71,8 @@ final class Deployer {
                 Deployment before = edit.base().deployments().get(name);
                 edit.put(
                         running == null
-                                ? new Deployment(name, Stage.INSTALLING, layout, before == null ? null : before.layout())
+                                ? new Deployment(
+                                        name, Stage.INSTALLING, layout, before == null ? null : before.layout())
                                 : new Deployment(name, Stage.FREEZING, running.layout(), layout));
             });
             rollouts.finish(name);

@@ -65,7 +65,8 @@ final class Difference {
                         "<" + fifo.capacity() + (fifo.initial().isEmpty() ? "" : ", holding " + fifo.initial()) + ">";
                     case Primitive.Filter filter -> "<\"" + filter.expression() + "\">";
                     case Primitive.Transformer transformer -> "<\"" + transformer.expression() + "\">";
-                    case Primitive.Rules rules -> "#" + Integer.toHexString(Json.write(rules).hashCode());
+                    case Primitive.Rules rules ->
+                        "#" + Integer.toHexString(Json.write(rules).hashCode());
                     default -> "";
                 };
     }

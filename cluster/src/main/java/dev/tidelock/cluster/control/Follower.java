@@ -146,7 +146,8 @@ public final class Follower {
             throw Waiting.unavailable("no copy of the catalog is known");
         }
         // However fast the catalog changes, its leader gets about a thousand heartbeats a second at most.
-        Deadline rest = Deadline.after(Duration.ofMillis(10L + view.get().servers().rows().size()));
+        Deadline rest = Deadline.after(
+                Duration.ofMillis(10L + view.get().servers().rows().size()));
         var beat = new Roster.Beat(config.self(), view.get().version(), newcomer, view.confirmed(), copies.stored());
         view.merge(calls.call(leader, Roster.BEAT, beat, BEAT_TIMEOUT));
         view.confirm();

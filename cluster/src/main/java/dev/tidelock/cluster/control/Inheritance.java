@@ -48,7 +48,8 @@ final class Inheritance {
             }
         }
         shares.forEach((shard, share) -> {
-            long bytes = share.stream().mapToLong(holding -> holding.state().size()).sum();
+            long bytes =
+                    share.stream().mapToLong(holding -> holding.state().size()).sum();
             if (bytes > MAX_BYTES_PER_SHARD) {
                 losses.add((bytes >> 20) + " MiB of items and outcomes would go to shard " + shard
                         + ", and a change can carry " + (MAX_BYTES_PER_SHARD >> 20) + " MiB");
@@ -74,7 +75,8 @@ final class Inheritance {
     }
 
     static String holds(Holding holding) {
-        return (holding.kind() == End.Kind.CELL ? "cell " : "buffer ") + holding.name() + " holds " + items(holding.items());
+        return (holding.kind() == End.Kind.CELL ? "cell " : "buffer ") + holding.name() + " holds "
+                + items(holding.items());
     }
 
     private static String items(long count) {

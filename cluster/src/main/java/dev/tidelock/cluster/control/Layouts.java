@@ -50,8 +50,9 @@ final class Layouts {
 
     static Map<EndName, Layout.Place> ends(Plan plan) {
         Map<EndName, Layout.Place> ends = new HashMap<>();
-        fragments(plan).forEach(fragment -> fragment.ends()
-                .forEach(end -> ends.putIfAbsent(new EndName(end.kind(), end.name()), place(fragment))));
+        fragments(plan)
+                .forEach(fragment -> fragment.ends()
+                        .forEach(end -> ends.putIfAbsent(new EndName(end.kind(), end.name()), place(fragment))));
         return ends;
     }
 
@@ -109,7 +110,8 @@ final class Layouts {
                         new EndName(End.Kind.POP, buffer.name()), new Layout.Place(buffer.readerShard(), -1));
                 boolean tokensOnly = !reached.contains(buffer.name());
                 buffers.put(
-                        buffer.name(), new Layout.BufferPlace(buffer.name(), buffer.capacity(), writer, reader, tokensOnly));
+                        buffer.name(),
+                        new Layout.BufferPlace(buffer.name(), buffer.capacity(), writer, reader, tokensOnly));
             }
         }
         return List.copyOf(buffers.values());
@@ -117,7 +119,8 @@ final class Layouts {
 
     /** Everything, buffers by their names included, into which data may flow from a put port. */
     private static Set<Object> reachedByPuts(Plan plan) {
-        MutableGraph<Object> flow = GraphBuilder.directed().allowsSelfLoops(true).build();
+        MutableGraph<Object> flow =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
         flow.addNode(PUTS);
         fragments(plan).forEach(fragment -> addFlow(flow, fragment));
         return Graphs.reachableNodes(flow, PUTS);

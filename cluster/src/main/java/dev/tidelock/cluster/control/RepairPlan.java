@@ -31,9 +31,8 @@ final class RepairPlan {
     /** Gives each server a shard: one that a removed server left at its site, or else a new one. */
     static void house(Edit edit, Attendance attendance) {
         Catalog catalog = edit.base();
-        List<Server> homeless = catalog.serversWithoutShard().stream()
-                .sorted(Server.IN_ORDER)
-                .toList();
+        List<Server> homeless =
+                catalog.serversWithoutShard().stream().sorted(Server.IN_ORDER).toList();
         if (homeless.isEmpty()) {
             return;
         }
@@ -79,6 +78,8 @@ final class RepairPlan {
     }
 
     private static List<String> arriving(Shard shard, List<String> target) {
-        return target.stream().filter(server -> !shard.copies().contains(server)).toList();
+        return target.stream()
+                .filter(server -> !shard.copies().contains(server))
+                .toList();
     }
 }

@@ -59,7 +59,8 @@ final class Repairs {
 
     /** A new cluster places no copy until its servers are all there, or some have kept it waiting too long. */
     private boolean gathered(Catalog catalog) {
-        int expected = Math.max(config.expectedServers(), catalog.copies(Shard.CATALOG).size());
+        int expected =
+                Math.max(config.expectedServers(), catalog.copies(Shard.CATALOG).size());
         return !catalog.dataShards().isEmpty()
                 || catalog.members().size() >= expected
                 || roster.sinceLastJoin().compareTo(WAIT_FOR_STRAGGLERS) > 0;
@@ -71,7 +72,10 @@ final class Repairs {
             if (enrolment.state() == Enrolment.State.ACTIVE
                     && !roster.present(server)
                     && roster.silence(server).compareTo(config.timing().replaceAfter()) > 0) {
-                LOG.warn("Server {} has been silent for {} s; replacing its copies", server, roster.silence(server).toSeconds());
+                LOG.warn(
+                        "Server {} has been silent for {} s; replacing its copies",
+                        server,
+                        roster.silence(server).toSeconds());
                 edit.put(enrolment.in(Enrolment.State.AWAY));
             }
         }

@@ -76,7 +76,11 @@ final class Rollout {
                 Waiting.sleep(RETRY_AFTER);
                 if (!hindrance.equals(e.getMessage())) {
                     hindrance = String.valueOf(e.getMessage());
-                    LOG.warn("Connector {} is still {}: {}", name, deployment.stage().word(), hindrance);
+                    LOG.warn(
+                            "Connector {} is still {}: {}",
+                            name,
+                            deployment.stage().word(),
+                            hindrance);
                 }
             }
         }
@@ -89,7 +93,9 @@ final class Rollout {
             case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
             case INSTALLING, REPLACING -> {
                 install(layout, other, deployment.stage() == Stage.REPLACING);
-                yield other == null ? deployment.at(Stage.RUNNING) : new Deployment(name, Stage.RETIRING, layout, other);
+                yield other == null
+                        ? deployment.at(Stage.RUNNING)
+                        : new Deployment(name, Stage.RETIRING, layout, other);
             }
             case RETIRING -> {
                 order(Objects.requireNonNull(other), Orders.REMOVE);

@@ -78,8 +78,10 @@ final class Rollouts {
     List<Holding> glance(String name, Layout layout) {
         try {
             return calls
-                    .all(layout.shards(), shard ->
-                            leaders.call(shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
+                    .all(
+                            layout.shards(),
+                            shard -> leaders.call(
+                                    shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
                     .stream()
                     .flatMap(ends -> ends.all().stream())
                     .map(end -> new Holding(end.kind(), end.name(), end.waiting(), ByteString.EMPTY))

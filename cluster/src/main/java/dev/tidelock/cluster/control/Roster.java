@@ -79,10 +79,13 @@ final class Roster implements Attendance {
                     ClusterException.Kind.REFUSED,
                     "server " + server.id() + " was removed from the cluster; to add it again, empty its data folder");
         }
-        if (known != null && state != Enrolment.State.REMOVED && !known.server().peer().equals(server.peer())) {
+        if (known != null
+                && state != Enrolment.State.REMOVED
+                && !known.server().peer().equals(server.peer())) {
             // Either the server has moved, and its old address will fall silent, or two servers share an id.
             if (heard.containsKey(server.id()) && present(server.id())) {
-                String clash = "server " + server.id() + " is running at " + known.server().peer() + " already";
+                String clash = "server " + server.id() + " is running at "
+                        + known.server().peer() + " already";
                 LOG.warn("Not letting in {}: {}", server.peer(), clash);
                 throw Waiting.unavailable(clash);
             }

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +43,8 @@ public final class Copies {
             Copy.CatalogDuty duty) {
         this.self = transport.serverId();
         this.replication = replication;
-        this.context = new Copy.Context(view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
+        this.context =
+                new Copy.Context(view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
         replication.storedGroups().forEach(group -> stored.add(Copy.shardOf(group)));
     }
 
@@ -111,17 +111,18 @@ public final class Copies {
             copy.start(replication, members);
         } catch (RuntimeException e) {
             LOG.error("Could not start the copy of {}", Shard.label(shard), e);
-            failed.put(shard, new Failure("a copy that can start (" + e.getMessage() + ")", Deadline.after(RETRY_AFTER)));
+            failed.put(
+                    shard, new Failure("a copy that can start (" + e.getMessage() + ")", Deadline.after(RETRY_AFTER)));
             running.remove(shard);
         }
     }
 
     /** Deletes the copies that the catalog has moved elsewhere. The catalog must be a recent one. */
     void destroyUnassigned(Catalog catalog) {
-        Set<Integer> moved = stored.stream()
-                .filter(id -> catalog.shards().get(id) instanceof Shard shard
-                        && !shard.holders().contains(self))
-                .collect(Collectors.toSet());
+        List<Integer> moved = catalog.shards().stream()
+                .filter(shard -> stored.contains(shard.id()) && !shard.holders().contains(self))
+                .map(Shard::id)
+                .toList();
         for (int shard : moved) {
             LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
             running.remove(shard);

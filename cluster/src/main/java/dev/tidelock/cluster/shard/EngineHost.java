@@ -166,14 +166,12 @@ public final class EngineHost implements Leadership {
 
     @Override
     public Runnable onEnd(Runnable action) {
-        // A wrapper, so that the same action may be added twice and withdrawn once.
-        Runnable entry = action::run;
         synchronized (endActions) {
             if (!finished) {
-                endActions.add(entry);
+                endActions.add(action);
                 return () -> {
                     synchronized (endActions) {
-                        endActions.remove(entry);
+                        endActions.remove(action);
                     }
                 };
             }

@@ -49,7 +49,8 @@ public final class Gauges {
         Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.report());
         Sample before = samples.put(host.shard(), now);
         Map<String, Long> earlier = before != null && before.term() == now.term() ? before.counters() : Map.of();
-        now.counters().forEach((name, count) -> engineTotals.merge(name, count - earlier.getOrDefault(name, 0L), Long::sum));
+        now.counters()
+                .forEach((name, count) -> engineTotals.merge(name, count - earlier.getOrDefault(name, 0L), Long::sum));
     }
 
     public List<Reading> readings() {
@@ -76,8 +77,13 @@ public final class Gauges {
         Map<String, String> labels = Map.of("shard", Integer.toString(report.shard()));
         EngineHost host = copies.host(report.shard());
         all.add(gauge("shard_leader", "1 if this copy leads", labels, report.leading() ? 1 : 0));
-        all.add(gauge("shard_waiting", "1 if this copy takes no full part", labels, report.waitingFor() == null ? 0 : 1));
-        all.add(gauge("lagging_copies", "Copies behind this leader", labels, report.lagging().size()));
+        all.add(gauge(
+                "shard_waiting", "1 if this copy takes no full part", labels, report.waitingFor() == null ? 0 : 1));
+        all.add(gauge(
+                "lagging_copies",
+                "Copies behind this leader",
+                labels,
+                report.lagging().size()));
         all.add(gauge("log_bytes", "The log on this disk", labels, report.logBytes()));
         all.add(gauge("inbox_bytes", "Input that waits for the engine", labels, host == null ? 0 : host.inboxBytes()));
     }

@@ -43,22 +43,35 @@ public final class Orders {
     }
 
     public void serve(Calls calls) {
-        calls.serve(INSTALL, order -> obey(order.target(), (admin, done) ->
-                admin.install(order.part(), order.holdings(), () -> done.complete(true))));
-        calls.serve(FREEZE, target -> obey(target, (admin, done) -> {
-            boolean drained = admin.report().stream()
-                    .filter(part -> part.deployment() == target.deployment())
-                    .allMatch(PartReport::drained);
-            admin.freeze(target.deployment(), true, () -> done.complete(drained));
-        }));
-        calls.serve(THAW, target -> obey(target, (admin, done) ->
-                admin.freeze(target.deployment(), false, () -> done.complete(true))));
-        calls.serve(EXPORT, target -> obey(target, (admin, done) ->
-                admin.export(target.deployment(), holdings -> done.complete(new Holdings(holdings)))));
-        calls.serve(DISCARD, target -> obey(target, (admin, done) ->
-                admin.discard(target.deployment(), () -> done.complete(true))));
-        calls.serve(REMOVE, target -> obey(target, (admin, done) ->
-                admin.remove(target.deployment(), () -> done.complete(true))));
+        calls.serve(
+                INSTALL,
+                order -> obey(
+                        order.target(),
+                        (admin, done) -> admin.install(order.part(), order.holdings(), () -> done.complete(true))));
+        calls.serve(
+                FREEZE,
+                target -> obey(target, (admin, done) -> {
+                    boolean drained = admin.report().stream()
+                            .filter(part -> part.deployment() == target.deployment())
+                            .allMatch(PartReport::drained);
+                    admin.freeze(target.deployment(), true, () -> done.complete(drained));
+                }));
+        calls.serve(
+                THAW,
+                target -> obey(
+                        target, (admin, done) -> admin.freeze(target.deployment(), false, () -> done.complete(true))));
+        calls.serve(
+                EXPORT,
+                target -> obey(
+                        target,
+                        (admin, done) ->
+                                admin.export(target.deployment(), holdings -> done.complete(new Holdings(holdings)))));
+        calls.serve(
+                DISCARD,
+                target -> obey(target, (admin, done) -> admin.discard(target.deployment(), () -> done.complete(true))));
+        calls.serve(
+                REMOVE,
+                target -> obey(target, (admin, done) -> admin.remove(target.deployment(), () -> done.complete(true))));
     }
 
     private <T> T obey(Target target, BiConsumer<Admin, CompletableFuture<T>> order) {

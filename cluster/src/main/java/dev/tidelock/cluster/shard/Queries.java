@@ -59,14 +59,33 @@ public final class Queries {
     }
 
     public void serve(Calls calls) {
-        calls.serve(ENDS, part -> look(part.shard(), PATIENCE, (admin, done) -> done.complete(new Ends(admin.report().stream()
-                .filter(report -> report.deployment() == part.deployment())
-                .flatMap(report -> report.ends().stream())
-                .toList()))));
-        calls.serve(ITEMS, of -> texts(look(of.part().shard(), PATIENCE, (admin, done) ->
-                admin.items(of.part().deployment(), of.buffer(), of.limit(), done::complete))));
-        calls.serve(WHY, of -> look(of.part().shard(), PATIENCE, (admin, done) -> done.complete(
-                admin.why(of.part().deployment(), of.place().region(), of.place().shard(), of.kind(), of.name()))));
+        calls.serve(
+                ENDS,
+                part -> look(
+                        part.shard(),
+                        PATIENCE,
+                        (admin, done) -> done.complete(new Ends(admin.report().stream()
+                                .filter(report -> report.deployment() == part.deployment())
+                                .flatMap(report -> report.ends().stream())
+                                .toList()))));
+        calls.serve(
+                ITEMS,
+                of -> texts(look(
+                        of.part().shard(),
+                        PATIENCE,
+                        (admin, done) ->
+                                admin.items(of.part().deployment(), of.buffer(), of.limit(), done::complete))));
+        calls.serve(
+                WHY,
+                of -> look(
+                        of.part().shard(),
+                        PATIENCE,
+                        (admin, done) -> done.complete(admin.why(
+                                of.part().deployment(),
+                                of.place().region(),
+                                of.place().shard(),
+                                of.kind(),
+                                of.name()))));
         calls.serve(SURVEY, withFills -> {
             List<CopyReport> reports = copies.reports();
             List<Integer> led = reports.stream()

@@ -80,8 +80,9 @@ public final class Taps {
     }
 
     private void open(Key key, Tap tap) {
-        var opened = key.host().<Runnable>ask((engine, done) ->
-                done.complete(engine.admin().trace(key.poll().part().deployment(), tap::see)));
+        var opened = key.host()
+                .<Runnable>ask((engine, done) ->
+                        done.complete(engine.admin().trace(key.poll().part().deployment(), tap::see)));
         var _ = calls.background(() -> {
             while (!tap.expiry.passed()) {
                 Waiting.sleep(tap.expiry.left());
