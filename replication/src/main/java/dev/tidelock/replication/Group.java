@@ -40,12 +40,12 @@ public interface Group extends AutoCloseable {
     /** The server that this copy takes for the leader. Cheap, and never blocks. */
     Optional<String> leader();
 
-    /** On the leader: hands over to another member. Completes when that one is known to lead. */
+    /** On the leader: hands over to a member that has caught up. Completes when that one is known to lead. */
     CompletableFuture<Void> transferLeadership(String serverId);
 
     /**
      * On the leader: replaces the members, once the new ones have caught up. Start their copies first, and destroy
-     * those of the old ones afterwards. One change runs at a time.
+     * those of the old ones afterwards. One change runs at a time. A leader that is not among them hands over at the end.
      */
     CompletableFuture<Void> changeMembers(Collection<String> members);
 
@@ -60,7 +60,7 @@ public interface Group extends AutoCloseable {
 
     GroupStatus status();
 
-    /** Stops the copy and keeps its files. Blocks until the state machine has had its last call. */
+    /** Stops the copy and keeps its files. Waits for the state machine's last call, so not on the apply thread. */
     @Override
     void close();
 }

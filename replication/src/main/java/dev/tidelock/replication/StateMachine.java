@@ -20,7 +20,10 @@ public interface StateMachine {
     /** Captures the state as of the last record applied. Keep it quick: the result is written by another thread. */
     Snapshot snapshot();
 
-    /** Replaces the whole state by a snapshot. It may come at any time while this copy does not lead. */
+    /**
+     * Replaces the whole state by a snapshot. It may come at any time while this copy does not lead. After a disk fault
+     * the state goes back, even to empty, and records are applied again from there.
+     */
     void restore(InputStream snapshot) throws IOException;
 
     /** This copy leads in the term, and every record of earlier terms has been applied. */

@@ -156,7 +156,7 @@ public final class Log implements Closeable {
         Segment segment = last == null || last.getValue().end() >= segmentBytes ? startSegment() : last.getValue();
         segment.append(entries, staging);
         entries.forEach(this::remember);
-        nextIndex += entries.size();
+        nextIndex = segment.nextIndex();
     }
 
     private void remember(Entry entry) {
