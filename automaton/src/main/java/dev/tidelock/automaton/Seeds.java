@@ -42,7 +42,7 @@ final class Seeds {
         } else {
             queues.put(main, seed, since, ages.turn(seed));
         }
-        if (gate != Queues.NONE && queues.queueOf(main + gate) == main) {
+        if (gate != Queues.NONE && gate != main && queues.queueOf(main + gate) == main) {
             enter(gate);
         }
     }
