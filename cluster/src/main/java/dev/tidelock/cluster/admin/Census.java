@@ -96,7 +96,8 @@ final class Census {
 
     private static boolean hasFollowing(CopyReport leader, Map<String, CopyReport> copies) {
         long deserters = leader.members().stream()
-                .filter(member -> copies.get(member) instanceof CopyReport copy && copy.term() > leader.term())
+                .map(copies::get)
+                .filter(copy -> copy != null && copy.term() > leader.term())
                 .count();
         return 2 * deserters < leader.members().size();
     }

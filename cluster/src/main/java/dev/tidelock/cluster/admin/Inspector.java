@@ -7,7 +7,6 @@ import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.catalog.Catalog;
-import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -61,12 +61,10 @@ final class Inspector {
 
     void serve(Copies copies) {
         calls.serve(DEFINITION, layout -> {
-            if (copies.get(Shard.CATALOG) instanceof Copy copy
-                    && copy.catalog() instanceof CatalogMachine machine
-                    && machine.definition(layout) instanceof Definition definition) {
-                return definition;
-            }
-            throw Waiting.unavailable("this copy of the catalog does not have the connector");
+            return Optional.ofNullable(copies.get(Shard.CATALOG))
+                    .map(Copy::catalog)
+                    .map(machine -> machine.definition(layout))
+                    .orElseThrow(() -> Waiting.unavailable("this copy of the catalog does not have the connector"));
         });
     }
 

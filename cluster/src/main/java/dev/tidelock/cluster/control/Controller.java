@@ -87,7 +87,8 @@ public final class Controller implements Copy.CatalogDuty {
         });
         serve(FORCED, (term, force) -> {
             term.writer().update(edit -> {
-                if (edit.base().shards().get(force.shard()) instanceof Shard shard) {
+                Shard shard = edit.base().shards().get(force.shard());
+                if (shard != null) {
                     edit.put(shard.restingOn(force.survivors()));
                 }
             });

@@ -179,7 +179,8 @@ final class CopyPlacer {
     }
 
     boolean isActive(String id) {
-        return catalog.servers().get(id) instanceof Enrolment known && known.state() == Enrolment.State.ACTIVE;
+        Enrolment known = catalog.servers().get(id);
+        return known != null && known.state() == Enrolment.State.ACTIVE;
     }
 
     private Server server(String id) {

@@ -86,8 +86,8 @@ final class Deployer {
         String name = request.name();
         return whenSettled(name, () -> {
             // A repeat, after a lost answer, finds it stopped.
-            if (writer.committed().deployments().get(name) instanceof Deployment known
-                    && known.stage() == Stage.STOPPED) {
+            Deployment known = writer.committed().deployments().get(name);
+            if (known != null && known.stage() == Stage.STOPPED) {
                 return new Undeploy.Reply(name, 0);
             }
             Deployment running = writer.committed().requireDeployed(name);

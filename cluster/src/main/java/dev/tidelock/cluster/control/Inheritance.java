@@ -75,8 +75,7 @@ final class Inheritance {
     }
 
     static String holds(Holding holding) {
-        return (holding.kind() == End.Kind.CELL ? "cell " : "buffer ") + holding.name() + " holds "
-                + items(holding.items());
+        return "buffer " + holding.name() + " holds " + items(holding.items());
     }
 
     private static String items(long count) {
@@ -88,13 +87,13 @@ final class Inheritance {
     }
 
     private static boolean isTokens(Holding holding, Map<String, Layout.BufferPlace> buffers) {
-        return holding.kind() == End.Kind.POP
-                && buffers.get(holding.name()) instanceof Layout.BufferPlace buffer
-                && buffer.tokensOnly();
+        Layout.BufferPlace buffer = buffers.get(holding.name());
+        return holding.kind() == End.Kind.POP && buffer != null && buffer.tokensOnly();
     }
 
     private static boolean fits(Holding holding, Map<String, Layout.BufferPlace> buffers) {
-        return buffers.get(holding.name()) instanceof Layout.BufferPlace buffer && holding.items() <= buffer.capacity();
+        Layout.BufferPlace buffer = buffers.get(holding.name());
+        return buffer != null && holding.items() <= buffer.capacity();
     }
 
     private static Map<String, Layout.BufferPlace> buffers(Layout layout) {

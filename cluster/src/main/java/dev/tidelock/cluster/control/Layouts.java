@@ -76,8 +76,9 @@ final class Layouts {
             Layout.Place place = Objects.requireNonNull(ends.get(new EndName(kind, port.name())), port.name());
             ports.put(port.name(), new Layout.PortPlace(port.operation(), place));
         }
-        if (ends.get(new EndName(End.Kind.TAKE, Connector.DEAD_LETTER)) instanceof Layout.Place place) {
-            ports.put(Connector.DEAD_LETTER, new Layout.PortPlace(Operation.TAKE, place));
+        Layout.Place office = ends.get(new EndName(End.Kind.TAKE, Connector.DEAD_LETTER));
+        if (office != null) {
+            ports.put(Connector.DEAD_LETTER, new Layout.PortPlace(Operation.TAKE, office));
         }
         return ports;
     }

@@ -40,9 +40,8 @@ final class Rollouts {
     void resume(String name) {
         Running running = latest.get(name);
         boolean busy = running != null && !running.result().isDone();
-        if (!busy
-                && writer.committed().deployments().get(name) instanceof Deployment deployment
-                && !deployment.stage().settled()) {
+        Deployment deployment = writer.committed().deployments().get(name);
+        if (!busy && deployment != null && !deployment.stage().settled()) {
             Rollout rollout = new Rollout(name, writer, calls, leaders);
             latest.put(name, new Running(rollout, CompletableFuture.supplyAsync(rollout::run, threads)));
         }
