@@ -52,7 +52,7 @@ final class Events implements Callback, AutoCloseable {
         this.session = session;
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             end();
-            Uninterruptibles.awaitUninterruptibly(handled, SIGNAL_PATIENCE);
+            var _ = Uninterruptibles.awaitUninterruptibly(handled, SIGNAL_PATIENCE);
         }));
     }
 

@@ -56,7 +56,8 @@ public final class RootCommand {
             RemoveCommand.class,
             RecoverCommand.class,
             CompletionCommand.class,
-            ProxyCommand.class);
+            ProxyCommand.class,
+            TrainCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -108,7 +109,6 @@ public final class RootCommand {
                 .sortOptions(false)
                 .abbreviateSynopsis(true)
                 .synopsisHeading("%nUsage: ")
-                .descriptionHeading("%n")
                 .optionListHeading("%n")
                 .parameterListHeading("%n")
                 .commandListHeading("%nCommands:%n");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -74,9 +75,9 @@ final class Daemon {
         List<String> command =
                 new ArrayList<>(List.of(DETACH, Installation.launcher().toString()));
         command.addAll(arguments);
-        Files.createDirectories(log.getParent());
+        Path logs = Files.createDirectories(Objects.requireNonNull(log.getParent()));
         ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(log.getParent().toFile())
+                .directory(logs.toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log.toFile()));

@@ -20,8 +20,11 @@ import java.util.function.BooleanSupplier;
 final class DelayLine extends ChannelInboundHandlerAdapter {
     /** Plays the part of the TCP window: enough for 1 GB/s at a delay of 8 ms. */
     private static final long HELD_BYTES_MAX = 8 << 20;
-    /** Chunks this close to being due leave with an earlier one. It also offsets the lateness of a timer. */
-    private static final long EARLY_NANOS = 150_000;
+    /**
+     * Waking a thread costs more than copying a message, so due times are rounded down to a grid, and one wake-up serves
+     * all the tunnels of an event loop. Being early also offsets the time that the extra hop takes.
+     */
+    private static final long GRID_NANOS = 500_000;
 
     private record Chunk(long dueNanos, ByteBuf bytes) {}
 
@@ -44,7 +47,7 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
         if (bytes.isReadable()) {
-            chunks.add(new Chunk(System.nanoTime() + delayNanos, bytes));
+            chunks.add(new Chunk(dueNanos(), bytes));
             // Capacity, because a small read into a large buffer holds all of it.
             account(bytes.capacity());
         } else {
@@ -59,7 +62,7 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        chunks.add(new Chunk(System.nanoTime() + delayNanos, Unpooled.EMPTY_BUFFER));
+        chunks.add(new Chunk(dueNanos(), Unpooled.EMPTY_BUFFER));
         deliver();
     }
 
@@ -76,7 +79,7 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
         }
         long nowNanos = System.nanoTime();
         boolean wrote = false;
-        while (!chunks.isEmpty() && chunks.getFirst().dueNanos() - nowNanos <= EARLY_NANOS) {
+        while (!chunks.isEmpty() && chunks.getFirst().dueNanos() - nowNanos <= 0) {
             ByteBuf bytes = chunks.removeFirst().bytes();
             int capacity = bytes.capacity();
             sink.write(bytes).addListener(capacity == 0 ? ChannelFutureListener.CLOSE : _ -> account(-capacity));
@@ -91,7 +94,11 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void onTimer() {
+    private long dueNanos() {
+return Math.floorDiv(System.nanoTime() + delayNanos, GRID_NANOS) * GRID_NANOS;
+}
+
+private void onTimer() {
         timerSet = false;
         deliver();
     }

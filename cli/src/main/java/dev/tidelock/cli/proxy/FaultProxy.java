@@ -53,7 +53,7 @@ public final class FaultProxy implements AutoCloseable {
         this.source = source;
         network = source.get();
         loops = new MultiThreadIoEventLoopGroup(
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 8),
                 EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         listener = new ServerBootstrap()
                 .group(loops)

@@ -1,0 +1,106 @@
+package dev.tidelock.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Which module may use which, and what the deterministic core may not touch. */
+class ArchitectureTest {
+    /** `verify` judges the engine, so it must share nothing with it but the model. Nothing may use `sim`. */
+    private static final Map<String, List<String>> MAY_USE = Map.ofEntries(
+            Map.entry("model", List.of()),
+            Map.entry("treo", List.of("model", "automaton")),
+            Map.entry("automaton", List.of("model")),
+            Map.entry("compiler", List.of("model", "automaton")),
+            Map.entry("engine", List.of("model", "automaton")),
+            Map.entry("replication", List.of()),
+            Map.entry("client", List.of()),
+            Map.entry("cluster", List.of("model", "automaton", "compiler", "engine", "replication")),
+            Map.entry("server", List.of("model", "compiler", "engine", "replication", "cluster", "client")),
+            Map.entry("verify", List.of("model")),
+            Map.entry("bench", List.of("model", "treo", "client", "verify")),
+            Map.entry(
+                    "cli",
+                    List.of(
+                            "model",
+                            "treo",
+                            "automaton",
+                            "compiler",
+                            "client",
+                            "cluster",
+                            "server",
+                            "verify",
+                            "bench")));
+
+    /** Threads, sockets, files, clocks and random sources, matched against OWNER.MEMBER of each call. */
+    private static final Pattern OUTSIDE_WORLD = Pattern.compile(String.join(
+            "|",
+            "java\\.lang\\.(Thread|Runtime|Process\\w*)[.$].*",
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode|getenv|in|out|err)",
+            "java\\.lang\\.(Strict)?Math\\.random",
+            "java\\.util\\.concurrent\\.(\\w*Executor\\w*|ForkJoin\\w*|CompletableFuture|ThreadLocalRandom|locks)\\..*",
+            "java\\.util\\.(Timer|Date|Calendar|\\w*Random|random)\\..*",
+            "java\\.util\\.(UUID\\.randomUUID|Collections\\.shuffle)",
+            "java\\.util\\..*\\.parallel\\w*",
+            "java\\.security\\.SecureRandom\\..*",
+            "java\\.time\\.((Clock|InstantSource)\\..*|\\w+\\.now)",
+            "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
+            "(java\\.net|java\\.nio\\.file|java\\.nio\\.channels|io\\.netty|io\\.grpc)\\..*",
+            "com\\.google\\.common\\.base\\.(Stopwatch|Ticker)\\..*"));
+
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.tidelock");
+
+    @Test
+    void everyModuleHasARule() {
+        assertThat(PRODUCT.stream().map(type -> type.getPackageName().split("\\.", -1)[2]))
+                .hasSameElementsAs(MAY_USE.keySet());
+    }
+
+    @Test
+    void modulesUseOnlyWhatTheyMay() {
+        MAY_USE.forEach((module, others) -> {
+            String[] allowed = Stream.concat(Stream.of(module), others.stream())
+                    .map(ArchitectureTest::packages)
+                    .toArray(String[]::new);
+            noClasses()
+                    .that()
+                    .resideInAPackage(packages(module))
+                    .should()
+                    .dependOnClassesThat(resideInAPackage("dev.tidelock..").and(not(resideInAnyPackage(allowed))))
+                    .check(PRODUCT);
+        });
+    }
+
+    @Test
+    void engineAndAutomatonDoNotTouchTheOutsideWorld() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages("engine"), packages("automaton"))
+                .should()
+                .accessTargetWhere(describe(
+                        "it is a thread, socket, file, clock or random source",
+                        access -> OUTSIDE_WORLD
+                                .matcher(access.getTargetOwner().getName() + "." + access.getName())
+                                .matches()))
+                .because("a seed must replay a simulation exactly")
+                .check(PRODUCT);
+    }
+
+    private static String packages(String module) {
+        return "dev.tidelock." + module + "..";
+    }
+}
