@@ -34,6 +34,7 @@ final class Colouring {
         private int firstOption;
         private int unions;
         private @Nullable Failure failure;
+        private boolean guessed;
     }
 
     /** An expression failed on a value that came from the end {@code origin}. */
@@ -60,6 +61,9 @@ final class Colouring {
 
     @Nullable
     Failure failure;
+
+    /** Whether a rule fires that an unknown value might disable. */
+    boolean guessed;
 
     private final @Nullable Value[] value;
     // For each change of a mode: the atom, and its mode and cause before.
@@ -198,6 +202,7 @@ final class Colouring {
         mark.firstOption = firstOption;
         mark.unions = causes.mark();
         mark.failure = failure;
+        mark.guessed = guessed;
     }
 
     void undo(Mark mark) {
@@ -221,6 +226,7 @@ final class Colouring {
         firstOption = mark.firstOption;
         causes.undo(mark.unions);
         failure = mark.failure;
+        guessed = mark.guessed;
     }
 
     void reset() {

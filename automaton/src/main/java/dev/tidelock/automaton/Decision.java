@@ -66,24 +66,24 @@ final class Decision {
     }
 
     /** Moves on, and returns the mode to give to {@link #atom}, or none if all have been tried. */
-    int next(boolean everyClient) {
-        int mode = atom == Circuit.NONE ? Circuit.NONE : nextMode(everyClient);
+    int next() {
+        int mode = atom == Circuit.NONE ? Circuit.NONE : nextMode();
         while (mode == Circuit.NONE && amongOrigins && !untried.isEmpty()) {
             atom = takeBest(null);
             tries = 0;
-            mode = nextMode(everyClient);
+            mode = nextMode();
         }
         return mode;
     }
 
-    private int nextMode(boolean everyClient) {
+    private int nextMode() {
         if (circuit.kind[atom] == Kind.RULES) {
             return nextRule();
         }
         int attempt = tries++;
         return switch (circuit.kind[atom]) {
             case SOURCE -> {
-                boolean worthTrying = attempt == 0 || everyClient || flow.colouring.inspected[atom];
+                boolean worthTrying = attempt == 0 || flow.colouring.inspected[atom];
                 yield worthTrying && flow.view.item(atom, attempt) != null ? attempt : Circuit.NONE;
             }
             case SPOUT -> attempt == 0 ? 0 : Circuit.NONE;

@@ -43,7 +43,7 @@ final class Explainer implements View {
 
     @Override
     public @Nullable Value cell(int end) {
-        return actual.usable(end) ? actual.cell(end) : UNKNOWN;
+        return actual.usable(end) ? actual.cell(end) : UNKNOWN_CONTENT;
     }
 
     List<Obstacle> explain(int end) {
@@ -88,7 +88,7 @@ final class Explainer implements View {
         if (candidate.failure != null) {
             return List.of(structure(candidate.failure.cause() + ", so the item is to be set aside"));
         }
-        int objection = judge.objection(candidate, false);
+        int objection = judge.objection(candidate, Judge.Leniency.NONE);
         if (objection == Circuit.NONE) {
             return List.of();
         }

@@ -2,6 +2,7 @@ package dev.tidelock.automaton;
 
 import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.ast.CelExpr;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Value;
@@ -16,6 +17,7 @@ final class Expression {
     private final String text;
     private final List<String> variables;
     private final CelRuntime.Program program;
+    private final CelExpr syntax;
     private final Set<Long> freeOfCharge;
     private final Comparisons.@Nullable Test shortCut;
 
@@ -23,8 +25,17 @@ final class Expression {
         this.text = text;
         this.variables = variables;
         this.program = program;
-        freeOfCharge = Meter.freeOfCharge(tree.getExpr());
-        shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(tree.getExpr()) : null;
+        syntax = tree.getExpr();
+        freeOfCharge = Meter.freeOfCharge(syntax);
+        shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(syntax) : null;
+    }
+
+    String text() {
+        return text;
+    }
+
+    CelExpr syntax() {
+        return syntax;
     }
 
     boolean holds(Value item) throws ExpressionException {

@@ -20,6 +20,7 @@ final class Flow {
     final Circuit circuit;
     final View view;
     final Colouring colouring;
+    final RuleFiring rules;
 
     /** If not null, every wire that flows there must flow here too. */
     @Nullable
@@ -28,13 +29,16 @@ final class Flow {
     /** A lossy that must pass, or none. */
     int forcedLossy = Circuit.NONE;
 
+    /** A filter that must drop, or none. */
+    int droppingFilter = Circuit.NONE;
+
     /** The node at which the last conflict arose. */
     int conflictNode = Circuit.NONE;
 
-    private final RuleFiring rules;
     private boolean conflicted;
     private int conflict;
     private int spread;
+    private long work;
 
     Flow(Circuit circuit, View view, Ages ages) {
         this.circuit = circuit;
@@ -49,6 +53,12 @@ final class Flow {
 
     int conflict() {
         return conflict;
+    }
+
+    long takeWork() {
+        long done = work;
+        work = 0;
+        return done;
     }
 
     void fail(int cause, int node) {
@@ -68,6 +78,9 @@ final class Flow {
 
     void reset() {
         colouring.reset();
+        base = null;
+        forcedLossy = Circuit.NONE;
+        droppingFilter = Circuit.NONE;
         spread = 0;
         conflicted = false;
     }
@@ -101,7 +114,7 @@ final class Flow {
             default -> {
                 // A filter or transformer has a choice only if its result is unknown.
                 if (mode == PASS) {
-                    write(output, View.UNKNOWN, Circuit.NONE, cause);
+                    write(output, View.UNKNOWN, colouring.origin[circuit.firstNode(atom)], cause);
                 }
             }
         }
@@ -118,6 +131,7 @@ final class Flow {
             int node = colouring.nodes.get(spread++);
             int[] readers = circuit.readers[node];
             for (int i = 0; i < readers.length && !conflicted; i++) {
+                work++;
                 arrive(readers[i], node, colouring.nodeCause[node]);
             }
         }
@@ -210,12 +224,12 @@ final class Flow {
 
     private void evaluate(int atom, int node, int cause) {
         Value item = colouring.value(node);
+        int origin = colouring.origin[node];
+        colouring.inspect(origin);
         if (View.unknown(item)) {
             passOrPostpone(atom, cause);
             return;
         }
-        int origin = colouring.origin[node];
-        colouring.inspect(origin);
         Value result;
         try {
             Expression expression = circuit.expression(atom);
@@ -230,10 +244,10 @@ final class Flow {
             return;
         }
         colouring.setMode(atom, result == null ? LOSE : PASS, cause);
-        if (result != null) {
-            write(circuit.firstOutput[atom], result, origin, cause);
-        } else if (mustPass(atom)) {
+        if (result == null ? mustPass(atom) : atom == droppingFilter) {
             fail(cause, node);
+        } else if (result != null) {
+            write(circuit.firstOutput[atom], result, origin, cause);
         }
     }
 }

@@ -4,11 +4,26 @@ import static dev.tidelock.automaton.Colouring.LOSE;
 import static dev.tidelock.automaton.Colouring.PASS;
 import static dev.tidelock.automaton.Colouring.PENDING;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
 /**
  * Context dependence: decides whether a candidate may lose what it loses and pass over what it passes over. It looks
  * for a rival that would rule the candidate out, in a view where all that is uncertain favours the rival.
  */
 final class Judge {
+    /** When a priority merger may take its low input, besides when its high input flows in no candidate. */
+    enum Leniency {
+        /** Never. This is cheap, and enough unless priorities oppose each other. */
+        NONE,
+        /** When the high input has a reason in the three-colouring. */
+        REASONS,
+        /** Always. */
+        WAIVER
+    }
+
     /** The ends on which the last acquittal rests. Some may be used by the candidate. */
     final IntSet reasons;
 
@@ -29,7 +44,7 @@ final class Judge {
     }
 
     /** The lossy or priority merger at which the candidate is, or may be, ruled out. None if it is allowed. */
-    int objection(Colouring candidate, boolean waivePriorities) {
+    int objection(Colouring candidate, Leniency leniency) {
         reasons.clear();
         losers.clear();
         for (int change = 0; change < candidate.changes(); change++) {
@@ -41,8 +56,7 @@ final class Judge {
                 losers.add(atom);
             } else if (circuit.kind[atom] == Kind.PRIORITY_MERGER
                     && candidate.mode[atom] != circuit.firstWire[atom]
-                    && !waivePriorities
-                    && mayFlow(circuit.firstNode(atom))) {
+                    && !mayPassOver(candidate, atom, leniency)) {
                 return atom;
             }
         }
@@ -65,10 +79,27 @@ final class Judge {
         return view.known(terminal);
     }
 
-    private boolean mayFlow(int node) {
+    private boolean mayPassOver(Colouring candidate, int merger, Leniency leniency) {
+        if (leniency != Leniency.WAIVER && !mayFlow(circuit.firstNode(merger), Circuit.NONE)) {
+            return true;
+        }
+        if (leniency == Leniency.NONE || (leniency == Leniency.REASONS && !hasReason(candidate, merger))) {
+            return false;
+        }
+        // These cases are rare, and rest on the region as a whole.
+        IntStream.range(0, circuit.ends).filter(view::known).forEach(reasons::add);
+        return true;
+    }
+
+    private boolean hasReason(Colouring candidate, int merger) {
+        Map<Integer, Boolean> drops = new HashMap<>();
+        IntPredicate mayDrop = filter -> drops.computeIfAbsent(filter, _ -> mayFlow(circuit.firstNode(filter), filter));
+        return new Reasons(rivals.flow, candidate, mayDrop).fromNode(circuit.firstWire[merger]);
+    }
+
+    private boolean mayFlow(int node, int droppingFilter) {
         rivals.reset();
-        rivals.flow.base = null;
-        rivals.flow.forcedLossy = Circuit.NONE;
+        rivals.flow.droppingFilter = droppingFilter;
         rivals.colouring.need(node, Causes.NONE);
         return rivalExists();
     }
@@ -77,7 +108,6 @@ final class Judge {
         Flow flow = rivals.flow;
         rivals.reset();
         flow.base = candidate;
-        flow.forcedLossy = Circuit.NONE;
         for (int change = 0; change < candidate.changes(); change++) {
             if (candidate.drawnIn(change) != Circuit.NONE) {
                 repeatOrigin(candidate.drawnIn(change), candidate);

@@ -51,9 +51,10 @@ final class RuleFiring {
                 fail();
                 return;
             }
+            colouring.inspected[cell] = false;
             colouring.nextCell[cell] = flow.view.cell(cell);
         }
-        if (all(row.earlyGuards) == Truth.NO) {
+        if (!mayHold(row.earlyGuards)) {
             fail();
         } else {
             advance(row);
@@ -68,6 +69,18 @@ final class RuleFiring {
         } else {
             exclude(wire);
         }
+    }
+
+    /** Whether the cells alone keep a rule from firing. It may leave a conflict behind. */
+    boolean disabledByCells(int idleAtom, RuleTable.Row row) {
+        atom = idleAtom;
+        cause = Causes.NONE;
+        for (int i = 0; i < row.feeds.size(); i++) {
+            if (row.feeds.get(i).isEmpty() && evaluate(row.rule.outputs().get(i).term()) == null) {
+                return true;
+            }
+        }
+        return all(row.earlyGuards) == Truth.NO;
     }
 
     private RuleTable.Row select(int selected) {
@@ -100,7 +113,7 @@ final class RuleFiring {
                 complete = false;
             }
         }
-        if (complete && all(row.lateGuards) == Truth.NO) {
+        if (complete && !mayHold(row.lateGuards)) {
             fail();
             return;
         }
@@ -113,7 +126,8 @@ final class RuleFiring {
                     fail();
                     return;
                 }
-                flow.write(wire, item, origin, cause);
+                colouring.guessed |= View.perhapsEmpty(item);
+                flow.write(wire, View.perhapsEmpty(item) ? View.UNKNOWN : item, origin, cause);
             }
         }
         for (int i = 0; complete && i < rule.updates().size(); i++) {
@@ -133,6 +147,12 @@ final class RuleFiring {
             }
         }
         return true;
+    }
+
+    private boolean mayHold(List<Guard> guards) {
+        Truth truth = all(guards);
+        colouring.guessed |= truth == Truth.UNKNOWN;
+        return truth != Truth.NO;
     }
 
     private Truth all(List<Guard> guards) {
@@ -162,7 +182,7 @@ final class RuleFiring {
         Value right = evaluate(rightTerm);
         if (left == null || right == null) {
             Value other = left == null ? right : left;
-            if (View.unknown(other) && !((left == null ? rightTerm : leftTerm) instanceof Term.Input)) {
+            if (View.perhapsEmpty(other)) {
                 return Truth.UNKNOWN;
             }
             return other == null ? Truth.YES : Truth.NO;
@@ -194,7 +214,7 @@ final class RuleFiring {
 
     private @Nullable Value call(Term.Cel term) {
         Value[] arguments = new Value[term.arguments().size()];
-        boolean unknown = false;
+        Value unknown = null;
         int suspect = Circuit.NONE;
         for (int i = 0; i < arguments.length; i++) {
             Value argument = evaluate(term.arguments().get(i));
@@ -202,13 +222,15 @@ final class RuleFiring {
                 return null;
             }
             arguments[i] = argument;
-            unknown |= View.unknown(argument);
+            if (View.unknown(argument) && !View.perhapsEmpty(unknown)) {
+                unknown = argument;
+            }
             colouring.inspect(origin);
             suspect = likelierAtFault(suspect, origin);
         }
         origin = suspect;
-        if (unknown) {
-            return View.UNKNOWN;
+        if (unknown != null) {
+            return unknown;
         }
         try {
             return circuit.rules(atom).expression(term).apply(arguments);

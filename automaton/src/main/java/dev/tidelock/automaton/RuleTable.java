@@ -3,6 +3,7 @@ package dev.tidelock.automaton;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,6 +47,8 @@ final class RuleTable {
     /** Each cell's end. */
     final int[] cells;
 
+    final List<Expression> calls = new ArrayList<>();
+    final List<Value> constants = new ArrayList<>();
     final boolean originates;
     /** For each output, the inputs that it is made from in any rule. */
     final BitSet[] feeds;
@@ -111,9 +114,11 @@ final class RuleTable {
             case Term.Memory(int cell) -> usedCells.set(cell);
             case Term.Cel cel -> {
                 expressions.put(cel, Expressions.compile(cel.expression(), cel.variables()));
+                calls.add(expression(cel));
                 cel.arguments().forEach(argument -> scan(argument, inputs, usedCells));
             }
-            case Term.Empty _, Term.Constant _ -> {}
+            case Term.Constant(Value value) -> constants.add(value);
+            case Term.Empty _ -> {}
         }
     }
 }

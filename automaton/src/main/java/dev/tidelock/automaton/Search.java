@@ -22,7 +22,7 @@ final class Search {
     private @Nullable Upstream upstream;
     private int depth;
     private int backjumps;
-    private boolean exhaustive;
+    private long work;
     private boolean mayHaveStrays;
 
     /** A search that only asks whether a candidate exists need not decide options, and leaves lossies pending. */
@@ -37,7 +37,6 @@ final class Search {
         flow.reset();
         depth = 0;
         backjumps = 0;
-        exhaustive = false;
         mayHaveStrays = false;
     }
 
@@ -47,9 +46,11 @@ final class Search {
         depth = 0;
     }
 
-    /** Until the next reset, visits every candidate rather than skipping those that would fail for the same cause. */
-    void beExhaustive() {
-        exhaustive = true;
+    /** A measure of the effort since this was last asked, which does not depend on the machine. */
+    long takeWork() {
+        long done = work + flow.takeWork();
+        work = 0;
+        return done;
     }
 
     /** Whether the last search ended for lack of time, and so proves nothing. */
@@ -83,6 +84,7 @@ final class Search {
                 colouring.inspect(decision.atom);
             }
         }
+        work += depth;
         flow.fail(cause, Circuit.NONE);
     }
 
@@ -126,7 +128,7 @@ final class Search {
             upstream = new Upstream(flow, preferences.outlets());
         }
         int node = colouring.needNode(need);
-        upstream.walk(node);
+        work += upstream.walk(node);
         if (upstream.pendingWire != Circuit.NONE) {
             push().forPending(flow.circuit.atomOf[upstream.pendingWire], upstream.pendingWire);
             takeFirstAlternative();
@@ -157,7 +159,7 @@ final class Search {
 
     private void takeFirstAlternative() {
         Decision decision = decisions.get(depth - 1);
-        int mode = decision.next(exhaustive);
+        int mode = decision.next();
         if (mode == Circuit.NONE) {
             depth--;
             flow.fail(decision.cause, Circuit.NONE);
@@ -176,15 +178,16 @@ final class Search {
         causes.beginAnalysis();
         causes.blame(flow.conflict());
         backjumps++;
+        work++;
         for (; depth > 0 && !gaveUp(); depth--) {
-            if (!exhaustive && !causes.blamed(depth)) {
+            if (!causes.blamed(depth)) {
                 continue;
             }
             Decision decision = decisions.get(depth - 1);
             for (int i = 0; i < decision.blamed.size(); i++) {
                 causes.blameLevel(decision.blamed.get(i));
             }
-            int mode = decision.next(exhaustive);
+            int mode = decision.next();
             if (mode != Circuit.NONE) {
                 causes.copyBlamedBelow(depth, decision.blamed);
                 flow.undo(decision.mark);

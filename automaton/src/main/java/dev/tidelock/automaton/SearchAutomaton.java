@@ -55,7 +55,7 @@ final class SearchAutomaton implements Automaton {
                 return fired(step);
             }
         }
-        if (overruled.size() > 0 && judge != null && judge.allKnown() && breakStalemate(judge, step)) {
+        if (overruled.size() > 0 && judge != null && breakStalemate(judge, step)) {
             return fired(step);
         }
         step.clear();
@@ -97,7 +97,7 @@ final class SearchAutomaton implements Automaton {
             if (judge == null || candidate.failure != null) {
                 return true;
             }
-            int objection = judge.objection(candidate, false);
+            int objection = judge.objection(candidate, Judge.Leniency.NONE);
             if (objection == Circuit.NONE) {
                 addReasons(judge, step);
                 return true;
@@ -129,30 +129,29 @@ final class SearchAutomaton implements Automaton {
     }
 
     /**
-     * Nothing is uncertain, and every candidate tried was ruled out. Tries all of them, and if priorities rule out
-     * every one, waives the priorities.
+     * Every candidate tried was ruled out, which takes opposed priorities or an uncertain end. Priorities are waived
+     * only if they rule out every candidate, and so never while anything is uncertain.
      */
     private boolean breakStalemate(Judge verdict, Step step) {
-        for (boolean waive : new boolean[] {false, true}) {
-            for (int i = 0; i < overruled.size(); i++) {
-                search.reset();
-                search.beExhaustive();
-                search.seed(overruled.get(i));
-                while (search.solve()) {
-                    if (search.colouring.failure == null
-                            && !Strays.in(circuit, search.colouring)
-                            && describe(step)
-                            && verdict.objection(search.colouring, waive) == Circuit.NONE) {
-                        for (int end = 0; waive && end < circuit.ends; end++) {
-                            if (verdict.known(end)) {
-                                verdict.reasons.add(end);
-                            }
-                        }
-                        addReasons(verdict, step);
-                        return true;
-                    }
-                    search.reject();
+        return verdict.allKnown()
+                && (retryOverruled(verdict, Judge.Leniency.REASONS, step)
+                        || retryOverruled(verdict, Judge.Leniency.WAIVER, step));
+    }
+
+    /** Tries every connected candidate of the overruled seeds. */
+    private boolean retryOverruled(Judge verdict, Judge.Leniency leniency, Step step) {
+        for (int i = 0; i < overruled.size(); i++) {
+            search.reset();
+            search.seed(overruled.get(i));
+            while (search.solve()) {
+                if (search.colouring.failure == null
+                        && !Strays.in(circuit, search.colouring)
+                        && describe(step)
+                        && verdict.objection(search.colouring, leniency) == Circuit.NONE) {
+                    addReasons(verdict, step);
+                    return true;
                 }
+                search.reject();
             }
         }
         return false;

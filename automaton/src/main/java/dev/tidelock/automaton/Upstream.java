@@ -33,7 +33,9 @@ final class Upstream {
         found = new IntSet(circuit.atoms);
     }
 
-    void walk(int start) {
+    /** Returns how many wires it looked at. */
+    int walk(int start) {
+        int wires = 0;
         origins.clear();
         pendingWire = Circuit.NONE;
         waitingRule = false;
@@ -45,9 +47,11 @@ final class Upstream {
             if (sinksUsable(nodes.get(i))) {
                 for (int wire : circuit.writers[nodes.get(i)]) {
                     visit(wire);
+                    wires++;
                 }
             }
         }
+        return wires;
     }
 
     private boolean sinksUsable(int node) {

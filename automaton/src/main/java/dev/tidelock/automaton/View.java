@@ -6,12 +6,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The terminals as one search is to see them: as they are, or as they might be. */
 interface View {
-    /** Any item, or in a cell any content. Every test of it may come out either way. It is compared by identity. */
+    /** Any item. Every test of it may come out either way. It is compared by identity. */
     Value UNKNOWN = new Value(ByteString.EMPTY, true);
+
+    /** Any item, or none. */
+    Value UNKNOWN_CONTENT = new Value(ByteString.copyFromUtf8("?"), true);
 
     @SuppressWarnings("ReferenceEquality")
     static boolean unknown(@Nullable Value value) {
-        return value == UNKNOWN;
+        return value == UNKNOWN || value == UNKNOWN_CONTENT;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    static boolean perhapsEmpty(@Nullable Value value) {
+        return value == UNKNOWN_CONTENT;
     }
 
     boolean usable(int terminal);
@@ -65,7 +73,7 @@ interface View {
 
         @Override
         public @Nullable Value cell(int end) {
-            return known(end) ? ends.cell(end) : UNKNOWN;
+            return known(end) ? ends.cell(end) : UNKNOWN_CONTENT;
         }
     }
 }

@@ -1,0 +1,209 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One region under analysis. It lists candidates, with a request at every port and the stores as the caller says. */
+final class Region implements View {
+    /** What is supposed of the buffers and cells. */
+    interface Stores {
+        /** Anything goes. */
+        Stores FREE = new Stores() {
+            @Override
+            public boolean hasRoom(int store) {
+                return true;
+            }
+
+            @Override
+            public Value first(int store) {
+                return UNKNOWN_CONTENT;
+            }
+        };
+
+        boolean hasRoom(int store);
+
+        /** A buffer's oldest item or a cell's content; null if it is empty. */
+        @Nullable
+        Value first(int store);
+    }
+
+    /** Asking costs something even when the answer is plain. */
+    private static final int WORK_OF_A_SEARCH = 2;
+
+    static final List<Value> ANY_ITEM = List.of(UNKNOWN);
+
+    final Circuit circuit;
+    /** For each end, its store, or none for a port. */
+    final int[] storeOf;
+
+    final int[] origins;
+
+    private final Network network;
+    private final Requested requested = new Requested();
+    private final Decision.Preferences preferences;
+    private final Search search;
+    private @Nullable Judge judge;
+    private Stores stores = Stores.FREE;
+    private List<Value> puts = ANY_ITEM;
+    private boolean cutShort;
+
+    Region(Network network, Circuit circuit, int[] storeOf) {
+        this.network = network;
+        this.circuit = circuit;
+        this.storeOf = storeOf;
+        origins = IntStream.range(0, circuit.atoms).filter(circuit::originates).toArray();
+        preferences = new Decision.Preferences(new Ages(circuit, requested), null, new int[circuit.atoms]);
+        search = new Search(circuit, this, preferences, true);
+    }
+
+    void suppose(Stores supposedStores, List<Value> putItems) {
+        stores = supposedStores;
+        puts = putItems;
+        cutShort = false;
+    }
+
+    /** Whether a listing since {@link #suppose} has left candidates out, for lack of budget. */
+    boolean cutShort() {
+        return cutShort;
+    }
+
+    /** Shows the candidates in which an origin fires or a sink takes, until {@code enough} says so. */
+    boolean anyThrough(int atom, Predicate<Colouring> enough) {
+        if (circuit.kind[atom] == Kind.SINK) {
+            return anyAt(enough, circuit.firstNode(atom));
+        }
+        if (circuit.kind[atom] == Kind.SOURCE && !usable(atom)) {
+            network.spend(1);
+            return false;
+        }
+        search.reset();
+        search.seed(atom);
+        return list(enough);
+    }
+
+    /** Shows the candidates in which these nodes flow, until {@code enough} says so. */
+    boolean anyAt(Predicate<Colouring> enough, int... nodes) {
+        search.reset();
+        for (int node : nodes) {
+            search.colouring.need(node, Causes.NONE);
+        }
+        return list(enough);
+    }
+
+    /** Shows every connected candidate, some more than once, until {@code enough} says so. */
+    boolean any(Predicate<Colouring> enough) {
+        for (int origin : origins) {
+            if (anyThrough(origin, enough)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the candidate being shown may fire when just the ports that it uses have requests. */
+    boolean allowed() {
+        if (judge == null) {
+            judge = new Judge(circuit, requested, preferences);
+        }
+        boolean allowed = judge.objection(search.colouring, Judge.Leniency.REASONS) == Circuit.NONE;
+        network.spend(judge.rivals.takeWork());
+        return allowed;
+    }
+
+    /** Whether the candidate stands for an expression that fails on a put's item, which changes nothing. */
+    boolean refusesPut(Colouring candidate) {
+        if (candidate.failure != null) {
+            return isPut(candidate.failure.origin());
+        }
+        for (int change = 0; change < candidate.changes(); change++) {
+            int atom = candidate.drawnIn(change);
+            if (atom != Circuit.NONE
+                    && circuit.kind[atom] == Kind.TRANSFORMER
+                    && candidate.mode[atom] == Colouring.LOSE
+                    && isPut(candidate.origin[circuit.firstNode(atom)])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isPut(int end) {
+        return end != Circuit.NONE && circuit.end(end).kind() == End.Kind.PUT;
+    }
+
+    private boolean list(Predicate<Colouring> enough) {
+        while (!network.spent() && solve()) {
+            if (enough.test(search.colouring)) {
+                return true;
+            }
+            search.reject();
+        }
+        cutShort |= network.spent() || search.gaveUp();
+        return false;
+    }
+
+    private boolean solve() {
+        boolean found = search.solve();
+        network.spend(search.takeWork() + WORK_OF_A_SEARCH + (found ? search.colouring.changes() : 0));
+        return found;
+    }
+
+    @Override
+    public boolean usable(int terminal) {
+        End end = circuit.end(terminal);
+        return switch (end.kind()) {
+            case PUT, TAKE, CELL -> true;
+            case POP -> stores.first(storeOf[terminal]) != null;
+            case PUSH -> end.lossy() || stores.hasRoom(storeOf[terminal]);
+        };
+    }
+
+    @Override
+    public @Nullable Value item(int terminal, int choice) {
+        if (storeOf[terminal] == Circuit.NONE) {
+            return choice < puts.size() ? puts.get(choice) : null;
+        }
+        Value first = choice == 0 ? stores.first(storeOf[terminal]) : null;
+        return View.unknown(first) ? UNKNOWN : first;
+    }
+
+    @Override
+    public @Nullable Value cell(int end) {
+        return stores.first(storeOf[end]);
+    }
+
+    /** The ends with no requests but those of the candidate being shown. */
+    private final class Requested implements Ends {
+        @Override
+        public boolean ready(int end) {
+            return storeOf[end] == Circuit.NONE
+                    ? search.colouring.mode[end] != Colouring.IDLE
+                            || circuit.end(end).lossy()
+                    : usable(end);
+        }
+
+        @Override
+        public boolean certain(int end) {
+            return true;
+        }
+
+        @Override
+        public long since(int end) {
+            return 0;
+        }
+
+        @Override
+        public @Nullable Value item(int end, int choice) {
+            return choice == 0 ? Region.this.item(end, Math.max(0, search.colouring.mode[end])) : null;
+        }
+
+        @Override
+        public @Nullable Value cell(int end) {
+            return Region.this.cell(end);
+        }
+    }
+}
