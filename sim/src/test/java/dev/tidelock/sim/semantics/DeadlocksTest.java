@@ -28,7 +28,8 @@ class DeadlocksTest {
             .collect(Collectors.joining());
 
     static List<Part> plan(Connector connector) {
-        return Planner.plan("main", 1, connector, List.of(), ShardSlot.madeUp(List.of())).parts();
+        return Planner.plan("main", 1, connector, List.of(), ShardSlot.madeUp(List.of()))
+                .parts();
     }
 
     private static List<Part> plan(String definitions) {
@@ -41,8 +42,16 @@ class DeadlocksTest {
 
     @ParameterizedTest
     @CsvSource({
-        "hard/bays,25", "hard/bays,1000", "hard/broadcast,1000", "hard/funnel,1000", "hard/corridor,", "hard/handoff,",
-        "quaymark/berthing,", "quaymark/dispatch,", "quaymark/gate,", "quaymark/manifest,"
+        "hard/bays,25",
+        "hard/bays,1000",
+        "hard/broadcast,1000",
+        "hard/funnel,1000",
+        "hard/corridor,",
+        "hard/handoff,",
+        "quaymark/berthing,",
+        "quaymark/dispatch,",
+        "quaymark/gate,",
+        "quaymark/manifest,"
     })
     void theExamplesAreProvenFreeOfDeadlock(String example, String size) {
         Connector connector = Treo.compile(
@@ -53,9 +62,7 @@ class DeadlocksTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '@',
-            textBlock = """
+    @CsvSource(delimiter = '@', textBlock = """
             main(p[1..300]) { sequencer(p[1..300]) }
             main(p[1..300], o) { alternator(p[1..300], o) }
             main(x[1..1000], y[1..1000]) { barrier(x[1..1000], y[1..1000]) }
@@ -124,17 +131,20 @@ class DeadlocksTest {
         String hidden = """
                 main(a, b) { fifo1(a, x) filter<"size(string(value)) != 77">(x, y) syncdrain(x, y) sync(y, b) }""";
         assertThat(analyse(hidden).verdict()).isEqualTo(Verdict.UNDECIDED);
-        assertThat(Deadlocks.analyse(plan("main(p[1..30]) { sequencer(p[1..30]) }"), 100).verdict())
+        assertThat(Deadlocks.analyse(plan("main(p[1..30]) { sequencer(p[1..30]) }"), 100)
+                        .verdict())
                 .isEqualTo(Verdict.UNDECIDED);
     }
 
     @Test
     void onlyOpposedPrioritiesAreWarnedOf() {
-        assertThat(analyse("main(a, b, x, y) { prioritymerger(a, b, x) prioritymerger(b, a, y) }").warnings())
+        assertThat(analyse("main(a, b, x, y) { prioritymerger(a, b, x) prioritymerger(b, a, y) }")
+                        .warnings())
                 .singleElement()
                 .asString()
                 .contains("oppose");
-        assertThat(analyse("main(a, b, c, y) { prioritymerger(a, b, x) prioritymerger(c, x, y) }").warnings())
+        assertThat(analyse("main(a, b, c, y) { prioritymerger(a, b, x) prioritymerger(c, x, y) }")
+                        .warnings())
                 .isEmpty();
     }
 }
