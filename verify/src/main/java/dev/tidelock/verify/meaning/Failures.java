@@ -1,0 +1,99 @@
+package dev.tidelock.verify.meaning;
+
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Tells which items a server may set aside because an expression fails on them. */
+public final class Failures {
+    private record Visit(int node, Value item, BitSet path) {}
+
+    /** More ways through one region than this are not followed, and then the item may fail. */
+    private static final int VISITS_LIMIT = 100_000;
+
+    private Failures() {}
+
+    /** Whether a channel evaluates an expression. */
+    public static boolean canFail(Primitive primitive) {
+        return switch (primitive) {
+            case Primitive.Filter _, Primitive.Transformer _ -> true;
+            case Primitive.Rules automaton ->
+                automaton.rules().stream().flatMap(Failures::terms).anyMatch(term -> term instanceof Term.Cel);
+            default -> false;
+        };
+    }
+
+    private static Stream<Term> terms(Rule rule) {
+        return Stream.concat(
+                Stream.concat(rule.outputs().stream(), rule.updates().stream())
+                        .flatMap(assignment -> RuleScope.parts(assignment.term())),
+                rule.guards().stream().flatMap(RuleScope::parts));
+    }
+
+    /** Whether an expression can be evaluated in a step that takes an item from {@code node}. */
+    public static boolean canFailFrom(Wiring wiring, int node) {
+        return wiring.downstream(node, channel -> !wiring.isBuffer(channel)).stream()
+                .flatMap(reached -> Arrays.stream(wiring.readers(reached)))
+                .map(reader -> wiring.wire(reader).channel())
+                .anyMatch(channel -> channel != Wiring.NONE && canFail(wiring.primitive(channel)));
+    }
+
+    /**
+     * Whether {@code item}, offered at {@code node}, can get to an expression that fails on it, whether or not the rest
+     * of that step is ready. What an automaton makes of it depends on other items, so any expression in or behind one
+     * is taken to fail.
+     */
+    public static boolean mayFail(Wiring wiring, int node, Value item) {
+        ArrayDeque<Visit> open = new ArrayDeque<>(List.of(new Visit(node, item, new BitSet())));
+        for (int visits = 0; !open.isEmpty(); visits++) {
+            Visit visit = open.remove();
+            if (visits > VISITS_LIMIT) {
+                return true;
+            }
+            if (visit.path().get(visit.node())) {
+                continue;
+            }
+            BitSet path = (BitSet) visit.path().clone();
+            path.set(visit.node());
+            for (int reader : wiring.readers(visit.node())) {
+                int channel = wiring.wire(reader).channel();
+                if (channel == Wiring.NONE || wiring.isBuffer(channel)) {
+                    continue;
+                }
+                Primitive primitive = wiring.primitive(channel);
+                if (primitive instanceof Primitive.Rules
+                        && (canFail(primitive)
+                                || Arrays.stream(wiring.outputs(channel))
+                                        .anyMatch(output -> canFailFrom(wiring, wiring.node(output))))) {
+                    return true;
+                }
+                try {
+                    for (Value onward : onward(primitive, visit.item())) {
+                        for (int output : wiring.outputs(channel)) {
+                            open.add(new Visit(wiring.node(output), onward, path));
+                        }
+                    }
+                } catch (ExpressionFailure _) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static List<Value> onward(Primitive primitive, Value item) throws ExpressionFailure {
+        return switch (primitive) {
+            case Primitive.Filter filter ->
+                Expression.overItem(filter.expression()).holds(item) ? List.of(item) : List.of();
+            case Primitive.Transformer transformer ->
+                List.of(Expression.overItem(transformer.expression()).apply(List.of(item)));
+            default -> List.of(item);
+        };
+    }
+}

@@ -1,0 +1,169 @@
+package dev.tidelock.verify.reference;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Expression;
+import dev.tidelock.verify.meaning.ExpressionFailure;
+import dev.tidelock.verify.meaning.RuleScope;
+import dev.tidelock.verify.meaning.Wiring;
+import dev.tidelock.verify.reference.Table.Row;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Gives values to the flowing wires of a transition, starting from their origins. */
+final class DataFlow {
+    private final Wiring wiring;
+    private final State before;
+    private final List<Request> requests;
+    private final List<Table> tables;
+    private final Transition transition;
+    private final Map<Integer, Value> values = new HashMap<>();
+    private final Map<Integer, Request> requestsByWire = new LinkedHashMap<>();
+    private State next;
+
+    DataFlow(Tables setting, List<Table> tables, Transition transition) {
+        wiring = setting.wiring();
+        before = setting.state();
+        requests = setting.requests();
+        this.tables = tables;
+        this.transition = transition;
+        next = before;
+    }
+
+    /** The candidate, unless nothing flows, a value has no origin, a verdict was wrong or an expression fails. */
+    Optional<Step> candidate() {
+        BitSet flow = transition.flow();
+        try {
+            int known = -1;
+            while (known < values.size()) {
+                known = values.size();
+                for (int index = 0; index < tables.size(); index++) {
+                    produce(tables.get(index), transition.rows().get(index));
+                }
+            }
+            if (flow.isEmpty() || values.size() < flow.cardinality()) {
+                return Optional.empty();
+            }
+            for (int index = 0; index < tables.size(); index++) {
+                if (!conclude(tables.get(index), transition.rows().get(index))) {
+                    return Optional.empty();
+                }
+            }
+        } catch (ExpressionFailure _) {
+            return Optional.empty();
+        }
+        TreeSet<String> nodes = new TreeSet<>();
+        flow.stream().forEach(wire -> nodes.add(wiring.connector().nodes().get(wiring.node(wire))));
+        List<Map<Request, Value>> parts = new ArrayList<>();
+        wiring.components(flow).forEach(component -> parts.add(served(component)));
+        int region = wiring.region(wiring.node(flow.nextSetBit(0)));
+        return Optional.of(new Step(region, flow, nodes, served(flow), parts, next));
+    }
+
+    private Map<Request, Value> served(BitSet wires) {
+        Map<Request, Value> served = new LinkedHashMap<>();
+        requestsByWire.forEach((wire, request) -> {
+            if (wires.get(wire)) {
+                served.put(request, requireNonNull(values.get(wire)));
+            }
+        });
+        return served;
+    }
+
+    private void produce(Table table, Row row) throws ExpressionFailure {
+        for (int end = table.inputs(); end < table.wires().size(); end++) {
+            int wire = table.wires().get(end);
+            if (row.flows(end) && !values.containsKey(wire)) {
+                Value value = output(table, row, end - table.inputs());
+                if (value != null) {
+                    values.put(wire, value);
+                }
+            }
+        }
+    }
+
+    private @Nullable Value output(Table table, Row row, int output) throws ExpressionFailure {
+        Value input = input(table);
+        return switch (table.role()) {
+            case PORT -> requests.get(row.choice()).value();
+            case POP -> before.buffer(table.channel()).getFirst();
+            case NODE, PUSH -> input;
+            case CHANNEL ->
+                switch (wiring.primitive(table.channel())) {
+                    case Primitive.SyncSpout _ -> Value.NULL;
+                    case Primitive.Transformer transformer
+                    when input != null ->
+                        Expression.overItem(transformer.expression()).apply(List.of(input));
+                    case Primitive.Rules automaton ->
+                        assigned(table, automaton.rules().get(row.choice()), output);
+                    default -> input;
+                };
+        };
+    }
+
+    private @Nullable Value assigned(Table table, Rule rule, int output) throws ExpressionFailure {
+        for (Rule.Assignment assignment : rule.outputs()) {
+            if (assignment.target() == output && scope(table).knows(RuleScope.parts(assignment.term()))) {
+                return scope(table).value(assignment.term());
+            }
+        }
+        return null;
+    }
+
+    /** The value at the first input that has one. */
+    private @Nullable Value input(Table table) {
+        for (int wire : table.wires().subList(0, table.inputs())) {
+            if (values.containsKey(wire)) {
+                return values.get(wire);
+            }
+        }
+        return null;
+    }
+
+    private RuleScope scope(Table table) {
+        return new RuleScope(input -> values.get(table.wires().get(input)), cell -> before.cell(table.channel(), cell));
+    }
+
+    /** Applies a row's effect, and says whether its conditions hold. */
+    private boolean conclude(Table table, Row row) throws ExpressionFailure {
+        if (row.colours().indexOf(Table.FLOW) < 0) {
+            return true;
+        }
+        switch (table.role()) {
+            case PORT -> requestsByWire.put(table.wires().getFirst(), requests.get(row.choice()));
+            case POP -> next = next.popped(table.channel());
+            case PUSH -> next = next.pushed(table.channel(), requireNonNull(input(table)));
+            case NODE -> {}
+            case CHANNEL -> {
+                Primitive primitive = wiring.primitive(table.channel());
+                if (primitive instanceof Primitive.Filter filter) {
+                    return Expression.overItem(filter.expression()).holds(requireNonNull(input(table))) == row.flows(1);
+                }
+                if (primitive instanceof Primitive.Rules automaton) {
+                    return fire(table, automaton.rules().get(row.choice()));
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean fire(Table table, Rule rule) throws ExpressionFailure {
+        if (!scope(table).allHold(rule.guards())) {
+            return false;
+        }
+        for (Rule.Assignment update : rule.updates()) {
+            next = next.withCell(table.channel(), update.target(), scope(table).value(update.term()));
+        }
+        return true;
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tidelock.verify.reference;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Makes small connectors from a seed, for items that are JSON integers. Constants within them are 0 or less, so positive
+ * items can be told apart. Each has a put port; put ports are named {@code in0}, {@code in1} and so on.
+ */
+public final class RandomConnectors {
+    /** What a connector may contain besides syncs, merging and replication. */
+    public enum Feature {
+        FIFO,
+        FULL_FIFO,
+        LOSSY,
+        FILTER,
+        TRANSFORMER,
+        ROUTER,
+        PRIORITY,
+        SYNC_DRAIN,
+        ASYNC_DRAIN,
+        SPOUT,
+        RULES,
+        /** Channels that lead back to earlier nodes. */
+        CYCLES,
+        /** Expressions that fail on some items. Without this, all are total. */
+        FAILURES
+    }
+
+    private static final int ATTEMPTS = 8;
+
+    private final Random random;
+    private final List<Feature> features;
+    private final ConnectorBuilder builder = new ConnectorBuilder();
+    private final List<String> nodes = new ArrayList<>();
+    private final List<String> unread = new ArrayList<>();
+    private final int putPorts;
+    private int latestInput;
+
+    private RandomConnectors(Random random, Set<Feature> features) {
+        this.random = random;
+        this.features = features.stream().sorted().toList();
+        putPorts = 1 + random.nextInt(3);
+        IntStream.range(0, putPorts).forEach(port -> addNode("in" + port));
+    }
+
+    /** A connector of up to 8 channels, with any features. */
+    public static Connector generate(long seed) {
+        return generate(seed, 8, EnumSet.allOf(Feature.class));
+    }
+
+    /** Nearly all of these can fire a step at a port when all ports have a request. */
+    public static Connector generate(long seed, int mostChannels, Set<Feature> features) {
+        Random random = new Random(Values.mix(seed));
+        int attempts = random.nextInt(20) == 0 ? 1 : ATTEMPTS;
+        while (true) {
+            Connector connector = new RandomConnectors(random, features).build(1 + random.nextInt(mostChannels));
+            if (--attempts == 0 || lively(connector)) {
+                return connector;
+            }
+        }
+    }
+
+    /** Whether at least half of the put ports can fire at once. */
+    private static boolean lively(Connector connector) {
+        List<Request> all = connector.ports().stream()
+                .map(port -> new Request(port.name(), "c", port.operation() == Operation.PUT ? Value.json("2") : null))
+                .toList();
+        Reference reference = new Reference(connector);
+        long firing = reference.candidates(reference.initial(), all).stream()
+                .flatMap(step -> step.served().keySet().stream())
+                .filter(request -> request.value() != null)
+                .distinct()
+                .count();
+        return 2 * firing
+                >= all.stream().filter(request -> request.value() != null).count();
+    }
+
+    private Connector build(int channels) {
+        for (int count = 0; count < channels; count++) {
+            latestInput = 0;
+            addChannel();
+        }
+        List<String> puts = nodes.subList(0, putPorts).stream()
+                .filter(node -> !unread.contains(node) || node.equals("in0"))
+                .toList();
+        String takes = unread.stream()
+                .filter(node -> nodes.indexOf(node) >= putPorts && random.nextInt(10) > 0)
+                .collect(Collectors.joining(" "));
+        return builder.ports(String.join(" ", puts), takes);
+    }
+
+    private void addChannel() {
+        // Buffers and lossy channels are where most faults would show, so they get a second lot each.
+        int lot = random.nextInt(features.size() + 3);
+        Feature feature = lot < features.size()
+                ? features.get(lot)
+                : List.of(Feature.FIFO, Feature.LOSSY, Feature.CYCLES).get(lot - features.size());
+        switch (features.contains(feature) ? feature : Feature.CYCLES) {
+            case FIFO -> add(new Primitive.Fifo(1 + random.nextInt(4) / 3 * random.nextInt(3), List.of()), 1, 1);
+            case FULL_FIFO ->
+                add(new Primitive.Fifo(1 + random.nextInt(2), List.of(RandomRules.constant(random))), 1, 1);
+            case LOSSY -> add(new Primitive.Lossy(), 1, 1);
+            case FILTER -> add(new Primitive.Filter(predicate()), 1, 1);
+            case TRANSFORMER -> add(new Primitive.Transformer(function()), 1, 1);
+            case ROUTER -> add(new Primitive.Router(), 1, 2 + random.nextInt(4) / 3);
+            case PRIORITY -> add(new Primitive.PriorityMerger(), 2, 1);
+            case SYNC_DRAIN -> add(new Primitive.SyncDrain(), 2, 0);
+            case ASYNC_DRAIN -> add(new Primitive.AsyncDrain(), 2, 0);
+            case SPOUT -> add(new Primitive.SyncSpout(), 0, 2);
+            case RULES -> addAutomaton();
+            case CYCLES, FAILURES -> add(new Primitive.Sync(), 1, 1);
+        }
+    }
+
+    private void addAutomaton() {
+        if (random.nextBoolean()) {
+            add(RandomRules.memory(random), 1, 1);
+        } else {
+            int inputs = 1 + random.nextInt(2);
+            int outputs = random.nextInt(3);
+            add(new RandomRules(random, function()).arbitrary(inputs, outputs), inputs, outputs);
+        }
+    }
+
+    private boolean failing() {
+        return features.contains(Feature.FAILURES) && random.nextInt(4) == 0;
+    }
+
+    private String predicate() {
+        String test = pick(List.of("value % 2 == 0", "value % 2 != 0", "value % 3 != 0", "value > 0"));
+        return failing() ? "6 / (value % 4) > 2" : "type(value) != int || " + test;
+    }
+
+    private String function() {
+        String result = pick(List.of("-value", "value % 3", "(value + 1) % 1000"));
+        return failing() ? "6 / (value % 4)" : "type(value) == int ? " + result + " : 0";
+    }
+
+    private void add(Primitive primitive, int inputs, int outputs) {
+        List<String> from = new ArrayList<>();
+        while (from.size() < inputs) {
+            String node = !unread.isEmpty() && random.nextInt(3) > 0 ? pick(unread) : pick(nodes);
+            // Both inputs on one node is a corner worth having, but seldom.
+            if (!from.contains(node) || nodes.size() == 1 || random.nextInt(4) == 0) {
+                from.add(node);
+                unread.remove(node);
+                latestInput = Math.max(latestInput, nodes.indexOf(node));
+            }
+        }
+        List<String> to = IntStream.range(0, outputs).mapToObj(_ -> target()).toList();
+        builder.add(primitive, String.join(" ", from), String.join(" ", to));
+    }
+
+    private String target() {
+        int first = Math.max(putPorts, features.contains(Feature.CYCLES) && random.nextBoolean() ? 0 : latestInput + 1);
+        if (first < nodes.size() && random.nextInt(5) < 2) {
+            return pick(nodes.subList(first, nodes.size()));
+        }
+        return addNode("n" + nodes.size());
+    }
+
+    private String addNode(String name) {
+        nodes.add(name);
+        unread.add(name);
+        return name;
+    }
+
+    private String pick(List<String> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}

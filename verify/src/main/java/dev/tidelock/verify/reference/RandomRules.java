@@ -1,0 +1,100 @@
+package dev.tidelock.verify.reference;
+
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Rule.Assignment;
+import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Makes rule-based automata: familiar one-place memories, and arbitrary ones. */
+final class RandomRules {
+    private static final Term CELL = new Term.Memory(0);
+    private static final Term EMPTY = new Term.Empty();
+    private static final Guard VACANT = new Guard.Equal(CELL, EMPTY);
+    private static final List<Assignment> STORE = List.of(new Assignment(0, new Term.Input(0)));
+    private static final List<Assignment> GIVE = List.of(new Assignment(0, CELL));
+
+    private final Random random;
+    private final String function;
+    private final int cells;
+
+    /** {@code function} is an expression over {@code value} for terms to use. */
+    RandomRules(Random random, String function) {
+        this.random = random;
+        this.function = function;
+        cells = random.nextInt(3);
+    }
+
+    /** A variable, a one-place buffer that overwrites, or one that can give and take in the same step. */
+    static Primitive.Rules memory(Random random) {
+        Rule write = new Rule(List.of(0), List.of(), List.of(), STORE);
+        Rule read = new Rule(List.of(), GIVE, List.of(), List.of());
+        Rule fill = new Rule(List.of(0), List.of(), List.of(VACANT), STORE);
+        Rule empty = new Rule(List.of(), GIVE, List.of(), List.of(new Assignment(0, EMPTY)));
+        Rule shift = new Rule(List.of(0), GIVE, List.of(), STORE);
+        List<List<Rule>> kinds =
+                List.of(List.of(write, read), List.of(write, empty, shift), List.of(fill, empty, shift));
+        return new Primitive.Rules(List.of(cell(random, 0)), kinds.get(random.nextInt(kinds.size())));
+    }
+
+    private static Primitive.Cell cell(Random random, int index) {
+        return new Primitive.Cell("m" + index, random.nextInt(3) == 0 ? constant(random) : null);
+    }
+
+    static Value constant(Random random) {
+        return Value.json(Integer.toString(-random.nextInt(3)));
+    }
+
+    Primitive.Rules arbitrary(int inputs, int outputs) {
+        return new Primitive.Rules(
+                IntStream.range(0, cells).mapToObj(index -> cell(random, index)).toList(),
+                IntStream.range(0, 1 + random.nextInt(3))
+                        .mapToObj(_ -> rule(inputs, outputs))
+                        .toList());
+    }
+
+    private Rule rule(int inputs, int outputs) {
+        List<Integer> reads = subset(inputs);
+        List<Integer> writes = subset(outputs);
+        if (reads.isEmpty() && writes.isEmpty()) {
+            return rule(inputs, outputs);
+        }
+        List<Guard> guards = new ArrayList<>();
+        if (random.nextInt(3) == 0) {
+            Guard equal = new Guard.Equal(term(reads), random.nextBoolean() ? EMPTY : term(reads));
+            guards.add(random.nextInt(3) == 0 ? equal : new Guard.Not(List.of(equal)));
+        }
+        return new Rule(
+                reads,
+                writes.stream()
+                        .map(output -> new Assignment(output, term(reads)))
+                        .toList(),
+                guards,
+                subset(cells).stream()
+                        .map(cell -> new Assignment(cell, random.nextInt(4) == 0 ? EMPTY : term(reads)))
+                        .toList());
+    }
+
+    private List<Integer> subset(int size) {
+        return IntStream.range(0, size)
+                .filter(_ -> random.nextInt(3) > 0)
+                .boxed()
+                .toList();
+    }
+
+    private Term term(List<Integer> reads) {
+        int kind = random.nextInt(10);
+        if (kind == 0) {
+            return new Term.Cel(function, List.of("value"), List.of(term(reads)));
+        }
+        if (kind < 6 && !reads.isEmpty()) {
+            return new Term.Input(reads.get(random.nextInt(reads.size())));
+        }
+        return kind < 9 && cells > 0 ? new Term.Memory(random.nextInt(cells)) : new Term.Constant(constant(random));
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tidelock.verify.reference;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Failures;
+import dev.tidelock.verify.meaning.Wiring;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * What a step may be, worked out in the most direct way: the whole product of each region's colouring tables, with
+ * buffers split. Its cost is exponential, so it is for connectors of a dozen channels or so.
+ *
+ * <ol>
+ *   <li>A candidate is a transition of the product that has some flow, in which every value has an origin.
+ *   <li>One in which a lossy channel loses is ruled out if another serves the same requests and flows on the same wires
+ *       and also on that channel's output.
+ *   <li>One that takes a priority merger's low input is ruled out unless the high input has a reason not to flow, or
+ *       flows in no candidate. This is waived in a region where it would rule out all.
+ * </ol>
+ */
+public final class Reference {
+    private final Wiring wiring;
+
+    public Reference(Connector connector) {
+        wiring = new Wiring(connector);
+    }
+
+    public Wiring wiring() {
+        return wiring;
+    }
+
+    public State initial() {
+        return State.initial(wiring.connector());
+    }
+
+    /** The steps that may fire, in all regions. If there are any, one must. */
+    public List<Step> steps(State state, Collection<Request> pending) {
+        return inEveryRegion(state, pending, true);
+    }
+
+    /** The steps before lossy channels and priorities rule any out. */
+    public List<Step> candidates(State state, Collection<Request> pending) {
+        return inEveryRegion(state, pending, false);
+    }
+
+    /** Whether a put may be refused because an expression fails on its item. */
+    public boolean mayFail(Request put) {
+        Value item = put.value();
+        return item != null && Failures.mayFail(wiring, wiring.portNode(wiring.port(put.port())), item);
+    }
+
+    /** The buffers whose oldest item may go to the dead-letter port, which leads to {@link State#popped}. */
+    public List<Integer> deadLetters(State state) {
+        return state.buffers().keySet().stream()
+                .filter(buffer -> !state.buffer(buffer).isEmpty()
+                        && Failures.mayFail(
+                                wiring,
+                                wiring.node(wiring.outputs(buffer)[0]),
+                                state.buffer(buffer).getFirst()))
+                .toList();
+    }
+
+    private List<Step> inEveryRegion(State state, Collection<Request> pending, boolean allowedOnly) {
+        for (Request request : pending) {
+            int port = wiring.port(request.port());
+            checkArgument(
+                    port != Wiring.NONE && wiring.isPut(port) == (request.value() != null), "no port for %s", request);
+        }
+        Tables setting = new Tables(wiring, state, List.copyOf(pending));
+        List<Step> steps = new ArrayList<>();
+        BitSet done = new BitSet();
+        for (int node = 0; node < wiring.nodeCount(); node++) {
+            if (!done.get(wiring.region(node))) {
+                done.set(wiring.region(node));
+                List<Table> tables = setting.ofRegion(node);
+                List<Step> candidates = Transition.product(tables).stream()
+                        .flatMap(transition -> new DataFlow(setting, tables, transition).candidate().stream())
+                        .distinct()
+                        .toList();
+                steps.addAll(allowedOnly ? allowed(tables, candidates) : candidates);
+            }
+        }
+        return steps;
+    }
+
+    private List<Step> allowed(List<Table> tables, List<Step> candidates) {
+        List<Step> thrifty = candidates.stream()
+                .filter(step -> !losesNeedlessly(step, candidates))
+                .toList();
+        List<Step> respectful = thrifty.stream()
+                .filter(step -> !passesOverPriority(step, candidates, tables))
+                .toList();
+        return respectful.isEmpty() ? thrifty : respectful;
+    }
+
+    private IntStream channels(Predicate<Primitive> kind) {
+        return IntStream.range(0, wiring.channelCount()).filter(channel -> kind.test(wiring.primitive(channel)));
+    }
+
+    private boolean drops(Step step, int channel) {
+        return step.wires().get(wiring.inputs(channel)[0]) && !step.wires().get(wiring.outputs(channel)[0]);
+    }
+
+    private boolean losesNeedlessly(Step step, List<Step> candidates) {
+        return channels(primitive -> primitive instanceof Primitive.Lossy)
+                .filter(lossy -> drops(step, lossy))
+                .anyMatch(lossy -> candidates.stream()
+                        .anyMatch(other -> other.wires().get(wiring.outputs(lossy)[0])
+                                && step.wires().stream().allMatch(other.wires()::get)
+                                && other.served()
+                                        .keySet()
+                                        .containsAll(step.served().keySet())));
+    }
+
+    private boolean passesOverPriority(Step step, List<Step> candidates, List<Table> tables) {
+        return channels(primitive -> primitive instanceof Primitive.PriorityMerger)
+                .filter(merger -> step.wires().get(wiring.inputs(merger)[1]))
+                .map(merger -> wiring.inputs(merger)[0])
+                .filter(high ->
+                        candidates.stream().anyMatch(other -> other.wires().get(high)))
+                .anyMatch(high -> !new Reasons(tables, step.wires(), (table, row) -> usable(table, row, candidates))
+                        .fromNode(high));
+    }
+
+    /** A blocked reader is no reason to refuse an item that the filter would drop. */
+    private boolean usable(Table table, Table.Row row, List<Step> candidates) {
+        return !(table.role() == Table.Role.CHANNEL
+                && wiring.primitive(table.channel()) instanceof Primitive.Filter
+                && row.colours().equals("gr")
+                && candidates.stream().anyMatch(step -> drops(step, table.channel())));
+    }
+}
