@@ -61,7 +61,7 @@ final class Assembler {
 
     Plan assemble(String name, long deployment) {
         wiring.connector.ports().forEach(this::addPort);
-        AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards, shards);
+        AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards);
         for (Channel channel : wiring.connector.channels()) {
             if (!Wiring.isFifo(channel) && !chains.isInner(Wiring.ends(channel).getFirst())) {
                 addAtom(channel, atomPlaces.shardOf(channel));

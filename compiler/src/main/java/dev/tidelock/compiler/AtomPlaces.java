@@ -3,8 +3,10 @@ package dev.tidelock.compiler;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Primitive;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Chooses the shard of each synchronous channel, once its nodes have theirs. */
 final class AtomPlaces {
@@ -12,12 +14,10 @@ final class AtomPlaces {
     record Wire(int node, int shard, boolean writes) {}
 
     private final int[] nodeShards;
-    private final Shards shards;
     private final Map<Wire, Integer> possibleUsers = new HashMap<>();
 
-    AtomPlaces(Connector connector, int[] nodeShards, Shards shards) {
+    AtomPlaces(Connector connector, int[] nodeShards) {
         this.nodeShards = nodeShards;
-        this.shards = shards;
         for (Channel channel : connector.channels()) {
             if (isPipe(channel) && writerShard(channel) != readerShard(channel)) {
                 possibleUsers.merge(wireAfter(channel), 1, Integer::sum);
@@ -36,7 +36,7 @@ final class AtomPlaces {
                     > possibleUsers.getOrDefault(wireAfter(channel), 0);
             return sharesMoreBefore ? readerShard(channel) : writerShard(channel);
         }
-        Map<Integer, Long> votes = new HashMap<>();
+        Map<Integer, Long> votes = new TreeMap<>();
         channel.outputs().forEach(node -> votes.merge(nodeShards[node], 2L, Long::sum));
         channel.inputs().forEach(node -> votes.merge(nodeShards[node], 2L, Long::sum));
         // The odd vote breaks a tie in favour of the one end that takes part in every step.
@@ -45,7 +45,7 @@ final class AtomPlaces {
         } else if (channel.primitive() instanceof Primitive.PriorityMerger) {
             votes.merge(readerShard(channel), 1L, Long::sum);
         }
-        return shards.winner(votes);
+        return Collections.max(votes.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 
     private static boolean isPipe(Channel channel) {

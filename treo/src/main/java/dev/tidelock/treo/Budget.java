@@ -17,6 +17,7 @@ final class Budget {
     static final int MAX_EXPRESSIONS = 10_000;
     static final int MAX_TERM_DEPTH = 32;
     static final int MAX_AUTOMATON_PORTS = 256;
+    static final long STEPS_AN_INSTANCE = 10;
     private static final int MAX_DEPTH = 10_000;
     private static final long MAX_WORK = 20_000_000;
 

@@ -39,7 +39,7 @@ final class Expander {
             bindMain(main, params);
             body(main);
         } catch (Fault fault) {
-            throw fault.usedAt(main.use);
+            throw Loader.inLibrary(main.component.syntax().getStart()) ? fault.usedAt(main.use) : fault;
         }
         return net.finish(main.boundary);
     }
@@ -144,7 +144,7 @@ final class Expander {
             terms.names(port.variable(), scope).forEach(name -> nodes.add(owner.node(name)));
             Budget.limit(nodes.size(), Budget.MAX_MEMBERS, use, "ports of one instance");
         }
-        budget.spend(nodes.size(), use);
+        budget.spend(Budget.STEPS_AN_INSTANCE + nodes.size(), use);
         try {
             bindArguments(instance, arguments, use);
             bindNodes(instance, nodes, use);

@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.function.ToIntFunction;
-import org.apache.commons.text.similarity.LevenshteinDistance;
+import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 
 /** Finds what a mistyped name was meant to be. */
 final class NearNames {
@@ -12,7 +12,7 @@ final class NearNames {
 
     /** The end of a message, such as "; did you mean 'sync'?". Empty if no candidate is close. */
     static String suggest(String name, Collection<String> candidates) {
-        LevenshteinDistance distance = new LevenshteinDistance(Math.clamp(name.length() / 3, 1, 3));
+        DamerauLevenshteinDistance distance = new DamerauLevenshteinDistance(Math.clamp(name.length() / 3, 1, 3));
         ToIntFunction<String> edits = other -> distance.apply(Ascii.toLowerCase(name), Ascii.toLowerCase(other));
         return candidates.stream()
                 .filter(other -> !other.equals(name) && edits.applyAsInt(other) >= 0)

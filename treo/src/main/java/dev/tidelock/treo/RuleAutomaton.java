@@ -3,8 +3,14 @@ package dev.tidelock.treo;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Value;
+import dev.tidelock.treo.syntax.TreoParser.AlternativeContext;
 import dev.tidelock.treo.syntax.TreoParser.AutomatonContext;
+import dev.tidelock.treo.syntax.TreoParser.CellContext;
+import dev.tidelock.treo.syntax.TreoParser.EquationContext;
 import dev.tidelock.treo.syntax.TreoParser.InitialContext;
+import dev.tidelock.treo.syntax.TreoParser.LiteralItemContext;
+import dev.tidelock.treo.syntax.TreoParser.NamedItemContext;
+import dev.tidelock.treo.syntax.TreoParser.TermContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,6 +21,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code #RBA} part of one instance. It knows the ports, parameters and cells that the rules may name. */
 final class RuleAutomaton {
@@ -40,21 +48,51 @@ final class RuleAutomaton {
         }
         Budget.limit(instance.boundary.size(), Budget.MAX_AUTOMATON_PORTS, instance.use, "ports of an automaton");
         for (InitialContext initial : automaton.initial()) {
-            String name = initial.ID().getText();
-            if (cellIndices.containsKey(name)) {
-                throw new Fault(initial, "$" + name + " already has an initial value");
-            }
-            Value value = initial.term() == null
-                    ? null
-                    : terms.evaluate(initial.term(), instance.scope).toItem(initial.term());
-            cells.set(cell(name, initial), new Primitive.Cell(name, value));
+            TermContext term = initial.term();
+            declare(
+                    initial.ID(),
+                    term == null ? null : terms.evaluate(term, instance.scope).toItem(term),
+                    initial);
         }
-        List<Rule> rules = automaton.alternative().stream()
+        List<AlternativeContext> alternatives = automaton.alternative();
+        int first = 0;
+        while (first < alternatives.size() && declareIfInitial(alternatives.get(first))) {
+            first++;
+        }
+        List<Rule> rules = alternatives.stream()
+                .skip(first)
                 .flatMap(alternative -> new RuleSolver(this, alternative).solve().stream())
                 .sorted(Comparator.comparingInt(
                         rule -> rule.inputs().size() + rule.outputs().size()))
                 .toList();
         return new Primitive.Rules(List.copyOf(cells), rules);
+    }
+
+    /** Without its semicolon, {@code $cell = constant} parses as a rule, but one that could do nothing. */
+    private boolean declareIfInitial(AlternativeContext rule) {
+        if (!rule.firing().isEmpty()
+                || rule.formula().fact().size() > 1
+                || !(rule.formula().fact(0) instanceof EquationContext equation)
+                || !equation.operator.getText().equals("=")
+                || !(equation.item(0) instanceof CellContext cell && cell.next == null)) {
+            return false;
+        }
+        Datum value = switch (equation.item(1)) {
+            case LiteralItemContext literal -> Terms.literal(literal.literal());
+            case NamedItemContext named when !isPort(named.getText()) -> instance.scope.find(named.getText());
+            default -> null;
+        };
+        if (value != null) {
+            declare(cell.ID(), value.toItem(rule), rule);
+        }
+        return value != null;
+    }
+
+    private void declare(TerminalNode name, @Nullable Value initial, ParserRuleContext place) {
+        if (cellIndices.containsKey(name.getText())) {
+            throw new Fault(place, "$" + name.getText() + " already has an initial value");
+        }
+        cells.set(cell(name.getText(), place), new Primitive.Cell(name.getText(), initial));
     }
 
     /** Cells need no declaration: the first mention makes one. */

@@ -105,7 +105,7 @@ final class RuleSolver {
                 .map(update -> new Assignment(update.getKey(), update.getValue()))
                 .toList();
         if (inputs.isEmpty() && written.isEmpty()) {
-            throw new Fault(rule, "a rule must fire at least one port (an initial value ends with ';')");
+            throw new Fault(rule, "a rule must fire at least one port; give it one, on a hidden node if need be");
         }
         return new Rule(inputs, written, guards, changed);
     }

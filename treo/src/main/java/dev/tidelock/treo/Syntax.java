@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenFactory;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.InputMismatchException;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -28,7 +29,10 @@ final class Syntax {
 
     static FileContext parse(String fileName, String text) {
         String clean = text.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n");
-        CommonTokenStream tokens = new CommonTokenStream(new TreoLexer(CharStreams.fromString(clean, fileName)));
+        TreoLexer lexer = new TreoLexer(CharStreams.fromString(clean, fileName));
+        // Tokens keep their text, which expansion reads millions of times.
+        lexer.setTokenFactory(new CommonTokenFactory(true));
+        CommonTokenStream tokens = new CommonTokenStream(lexer);
         tokens.fill();
         checkTokens(tokens.getTokens());
         // ANTLR's two stages: the fast prediction accepts nearly every valid file, and the exact one judges the rest.
@@ -68,7 +72,10 @@ final class Syntax {
         String found = switch (token.getType()) {
             case Token.EOF -> "end of file";
             case TreoLexer.STRAY ->
-                String.format("character U+%04X", token.getText().codePointAt(0));
+                String.format(
+                        "character '%s' (U+%04X)",
+                        token.getText().replaceAll("\\p{C}", ""),
+                        token.getText().codePointAt(0));
             case TreoLexer.STRING -> "string";
             default -> "'" + Ascii.truncate(token.getText(), 40, "...") + "'";
         };
