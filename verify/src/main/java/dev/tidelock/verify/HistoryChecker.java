@@ -1,18 +1,80 @@
 package dev.tidelock.verify;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
+import dev.tidelock.verify.search.Client;
+import dev.tidelock.verify.search.Firing;
+import dev.tidelock.verify.search.Op;
+import dev.tidelock.verify.search.Search;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * Checks complete records of what clients sent and got against the promises. Add every call, in any order and with all
- * times on one clock, then {@link #check}. Not thread-safe.
+ * times on one clock, then {@link #check} once. Not thread-safe.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class HistoryChecker {
+    /** As long as a failover may take. */
+    public static final Duration DEFAULT_ARRIVAL_BOUND = Duration.ofSeconds(2);
+
+    /** The search nests once for each lossy channel or router that flows in a step. */
+    private static final long STACK_BYTES = 64 << 20;
+
+    private static final long SPARE_WORK = 2_000_000;
+
+    private final Map<String, Connector> connectors;
+    private final Map<String, Recording> recordings = new TreeMap<>();
+    private final Map<String, Firing> firings = new HashMap<>();
+    private long arrivalBoundNs = DEFAULT_ARRIVAL_BOUND.toNanos();
+    private boolean drained;
+    private boolean checked;
+    private long calls;
+
     /** Starts a check of connectors that were newly deployed, under these names, when the history began. */
-    public HistoryChecker(Map<String, Connector> connectors) {}
+    public HistoryChecker(Map<String, Connector> connectors) {
+        this.connectors = Map.copyOf(connectors);
+    }
+
+    /**
+     * Sets how long a request or an answer may be on its way. A client cannot see when its request arrived, so a lossy
+     * channel or a priority is held to a request only from this long after it was sent.
+     */
+    @CanIgnoreReturnValue
+    public HistoryChecker arrivalBound(Duration bound) {
+        checkArgument(!bound.isNegative(), "the arrival bound must not be negative");
+        arrivalBoundNs = bound.toNanos();
+        return this;
+    }
+
+    /** States that, at the end, the cluster was healthy and every reader waited until nothing more arrived. */
+    @CanIgnoreReturnValue
+    public HistoryChecker drained(boolean isDrained) {
+        drained = isDrained;
+        return this;
+    }
+
+    /** How many calls have been added. */
+    public long calls() {
+        return calls;
+    }
+
+    /** How many steps they report. */
+    public long steps() {
+        return firings.size();
+    }
 
     /**
      * Adds the calls in a JSON Lines file.
@@ -20,7 +82,7 @@ public final class HistoryChecker {
      * @throws IllegalArgumentException with file, line and cause, if a line is not a call to a known port
      */
     public void read(Path file) throws IOException {
-        throw new UnsupportedOperationException();
+        HistoryFile.read(file, this::add);
     }
 
     /**
@@ -29,11 +91,88 @@ public final class HistoryChecker {
      * @throws IllegalArgumentException if there is no such port, or a field that the outcome needs is missing
      */
     public void add(Call call) {
-        throw new UnsupportedOperationException();
+        checkState(!checked, "the history has been checked");
+        int slash = call.port().indexOf('/');
+        checkArgument(slash > 0, "the port %s is not of the form CONNECTOR/PORT", call.port());
+        String name = call.port().substring(0, slash);
+        Connector connector = connectors.get(name);
+        if (connector == null) {
+            throw new IllegalArgumentException("the workload has no connector " + name);
+        }
+        boolean completed = call.outcome() == Outcome.COMPLETED;
+        checkArgument(call.value() != null || !(completed || call.op() == Operation.PUT), "\"value\" is missing");
+        checkArgument(call.step() != null || !completed, "\"step\" is missing");
+        checkArgument(
+                call.outcome() == Outcome.UNKNOWN || call.answeredNs() >= call.sentNs(),
+                "\"answeredNs\" is before \"sentNs\"");
+        Recording recording = recordings.computeIfAbsent(name, _ -> new Recording(name, connector));
+        Op op = recording.op(call.port().substring(slash + 1), call);
+        recording.add(
+                op,
+                call,
+                completed ? firings.computeIfAbsent(call.step(), id -> new Firing(id, firings.size())) : null);
+        calls++;
     }
 
     /** Searches for an order of allowed steps that explains the calls. */
     public Findings check() {
-        throw new UnsupportedOperationException();
+        checkState(!checked, "the history has been checked");
+        checked = true;
+        Report report = new Report();
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                Runtime.getRuntime().availableProcessors(),
+                Thread.ofPlatform().name("verify").stackSize(STACK_BYTES).factory())) {
+            List<CompletableFuture<Findings>> results = recordings.values().stream()
+                    .map(recording -> CompletableFuture.supplyAsync(() -> check(recording), pool))
+                    .toList();
+            results.forEach(result -> report.add(result.join()));
+        }
+        return report.findings();
+    }
+
+    /** Each stage runs only if the ones before it found nothing, as it would find the same faults and say less. */
+    private Findings check(Recording recording) {
+        Report report = recording.report;
+        recording.checkRecords();
+        Optional<LiveChecker> replayed = report.findings().clean() ? Replay.of(recording, drained) : Optional.empty();
+        if (replayed.isPresent() && report.findings().clean()) {
+            replayed.get().finish(drained).violations().forEach(report::add);
+        }
+        if (report.findings().clean()) {
+            search(recording);
+        }
+        if (replayed.isPresent() && report.findings().clean() && readersGaveUp(recording)) {
+            for (Violation missing : replayed.get().finish(true).violations()) {
+                report.undecided(missing.text() + ", though its readers went on until they were refused; that is a loss"
+                        + " unless a part of the cluster was still out of reach");
+            }
+        }
+        return report.findings();
+    }
+
+    private void search(Recording recording) {
+        Search.Result result =
+                new Search(recording.wiring, recording.items, recording.clients(), arrivalBoundNs).run(SPARE_WORK);
+        switch (result.verdict()) {
+            case EXPLAINED -> {}
+            case IMPOSSIBLE ->
+                recording.report.add(Violation.Kind.NOT_ALLOWED, 1, "%s: %s", recording.name, result.text());
+            case UNDECIDED -> recording.report.undecided(recording.name + ": " + result.text());
+        }
+    }
+
+    /** Whether each reader sent a take after all that completed, and had it refused. */
+    private boolean readersGaveUp(Recording recording) {
+        long quietNs = recording.clients().stream()
+                .flatMap(client -> client.ops().stream())
+                .filter(Op::completed)
+                .mapToLong(op -> op.answeredNs)
+                .max()
+                .orElse(Long.MAX_VALUE);
+        List<Client> readers =
+                recording.clients().stream().filter(client -> !client.puts).toList();
+        return !readers.isEmpty()
+                && readers.stream()
+                        .allMatch(reader -> reader.ops().stream().anyMatch(op -> op.refused && op.sentNs >= quietNs));
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.hash.Hashing;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,13 @@ public final class Values {
     /** The item as a tree, or a missing node if it is opaque. */
     public static JsonNode tree(Value value) {
         return value.opaque() ? MissingNode.getInstance() : Json.read(value.bytes(), JsonNode.class);
+    }
+
+    /** Whether a channel can give a value that it did not get or start with. */
+    public static boolean makes(Primitive primitive) {
+        return primitive instanceof Primitive.Transformer
+                || primitive instanceof Primitive.Rules
+                || primitive instanceof Primitive.SyncSpout;
     }
 
     /** Whether both are empty, or both mean the same. */

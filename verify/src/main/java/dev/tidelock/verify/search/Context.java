@@ -1,0 +1,158 @@
+package dev.tidelock.verify.search;
+
+import dev.tidelock.verify.meaning.Wiring;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Rules out a loss or a low priority because of what else could have flowed. Only requests that were surely waiting
+ * count: each further one could only rule out more.
+ */
+final class Context {
+    private final Layout layout;
+    private final Wiring wiring;
+    private final Schedule schedule;
+    private final Enumerator enumerator;
+    /** By item: it was not in the connector before this. Empty where the connector can make items. */
+    private final Map<Item.Ledger, Long> firstPutNs = new HashMap<>();
+
+    Context(Layout layout, Schedule schedule, Enumerator enumerator, boolean makesItems) {
+        this.layout = layout;
+        this.schedule = schedule;
+        this.enumerator = enumerator;
+        wiring = layout.wiring;
+        boolean needed = layout.regions.stream().anyMatch(region -> region.contextual() && !region.popped.isEmpty());
+        for (int port = 0; needed && !makesItems && port < wiring.portCount(); port++) {
+            for (Client client : wiring.isPut(port) ? schedule.clients(port) : List.<Client>of()) {
+                client.live.forEach(
+                        put -> put.items.forEach(item -> firstPutNs.merge(item.ledger(), put.sentNs, Math::min)));
+            }
+        }
+    }
+
+    /** Why moves of one region cannot have happened at the same instant, with nothing else, if they cannot. */
+    Optional<String> objection(List<Move> moves) {
+        return moves.stream().anyMatch(Move::dependsOnContext) ? new Instant(moves).objection() : Optional.empty();
+    }
+
+    /** The nodes and channels that the wires touch. */
+    BitSet parts(BitSet wires) {
+        BitSet parts = new BitSet();
+        wires.stream().forEach(wire -> {
+            parts.set(wiring.node(wire));
+            parts.set(wiring.farPart(wire));
+        });
+        return parts;
+    }
+
+    /** Moves that happen together, and the requests that were surely waiting then. */
+    private final class Instant {
+        private final List<Move> moves;
+        private final BitSet wires = new BitSet();
+        private final Map<Integer, List<Op>> requests = new HashMap<>();
+        private long earliestNs = Long.MIN_VALUE;
+
+        Instant(List<Move> moves) {
+            this.moves = moves;
+            for (Move move : moves) {
+                wires.or(move.wires());
+                for (Move.Served served : move.served()) {
+                    requests.put(served.op().client.port, List.of(served.op()));
+                    earliestNs = Math.max(earliestNs, served.op().sentNs);
+                }
+                for (Move.Stored pop : move.pops()) {
+                    Item.Ledger ledger = pop.item().ledger();
+                    long putNs = ledger.initial ? Long.MIN_VALUE : firstPutNs.getOrDefault(ledger, Long.MIN_VALUE);
+                    earliestNs = Math.max(earliestNs, putNs);
+                }
+            }
+        }
+
+        private List<Op> waiting(int port) {
+            return requests.computeIfAbsent(
+                    port,
+                    _ -> schedule.clients(port).stream()
+                            .map(client -> client.surelyWaiting(earliestNs, schedule.deadlineNs()))
+                            .filter(Objects::nonNull)
+                            .filter(op -> !op.client.puts || op.items.size() == 1)
+                            .limit(wiring.isPut(port) ? Long.MAX_VALUE : 1)
+                            .toList());
+        }
+
+        Optional<String> objection() {
+            for (Move move : moves) {
+                if (move.served().stream().anyMatch(served -> served.op().items.size() > 1)) {
+                    return Optional.empty();
+                }
+            }
+            for (Move move : moves) {
+                for (int lossy : move.losses()) {
+                    if (couldHavePassed(move.region(), wiring.outputs(lossy)[0])) {
+                        return Optional.of(
+                                describe("lossy channel", lossy) + " lost an item that it could have passed");
+                    }
+                }
+                for (int merger : move.lows()) {
+                    if (highCouldHaveFlowed(move.region(), merger)) {
+                        return Optional.of(describe("priority merger", merger) + " passed over its high input");
+                    }
+                }
+            }
+            return Optional.empty();
+        }
+
+        private String describe(String what, int channel) {
+            return "the " + what + " at "
+                    + wiring.connector().channels().get(channel).origin();
+        }
+
+        private boolean couldHavePassed(int region, int output) {
+            boolean readerMissing = Arrays.stream(wiring.readers(wiring.node(output)))
+                    .mapToObj(wiring::wire)
+                    .anyMatch(reader -> reader.channel() == Wiring.NONE
+                            && waiting(reader.index()).isEmpty());
+            if (readerMissing) {
+                return false;
+            }
+            List<Integer> required = new ArrayList<>(wires.stream().boxed().toList());
+            required.add(output);
+            return exists(region, required, _ -> true);
+        }
+
+        /**
+         * The high input has no reason if all that would bring it an item stands idle. Where priorities may oppose each
+         * other, the other candidate must also be one that nothing rules out, or the rule might have been waived.
+         */
+        private boolean highCouldHaveFlowed(int region, int merger) {
+            int high = wiring.inputs(merger)[0];
+            BitSet busy = parts(wires);
+            busy.clear(wiring.farPart(high));
+            boolean opposable = layout.regions.get(region).mergers > 1;
+            return exists(region, List.of(high), other -> {
+                BitSet above = (BitSet) other.wires().clone();
+                above.clear(wiring.outputs(merger)[0]);
+                return !(opposable && other.dependsOnContext())
+                        && wiring.components(above).stream()
+                                .noneMatch(component ->
+                                        component.get(high) && parts(component).intersects(busy));
+            });
+        }
+
+        private boolean exists(int region, List<Integer> required, Predicate<Move> fits) {
+            boolean[] found = {false};
+            enumerator.visit(
+                    new Enumerator.Query(Enumerator.Purpose.WITNESS, region, null, required, this::waiting), other -> {
+                        found[0] = fits.test(other);
+                        return !found[0];
+                    });
+            return found[0];
+        }
+    }
+}

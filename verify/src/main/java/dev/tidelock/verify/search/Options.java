@@ -1,0 +1,265 @@
+package dev.tidelock.verify.search;
+
+import com.google.common.collect.Iterables;
+import dev.tidelock.verify.meaning.Failures;
+import dev.tidelock.verify.meaning.Wiring;
+import dev.tidelock.verify.search.Enumerator.Purpose;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists what can happen next in the search's present state. An option is one move, or several at the same instant. */
+final class Options {
+    private static final int MOVES_LIMIT = 4096;
+
+    private final Layout layout;
+    private final Wiring wiring;
+    private final Store store;
+    private final Schedule schedule;
+    private final Enumerator enumerator;
+    private final Foresight foresight;
+    private final Context context;
+    private final Comparator<Firing> urgency;
+    private final BitSet unsureRegions = new BitSet();
+
+    /** Set once a list was too long to make in full. */
+    boolean incomplete;
+    /** Why the context last ruled out a move. */
+    @Nullable
+    String objection;
+
+    Options(
+            Layout layout,
+            Store store,
+            Schedule schedule,
+            Enumerator enumerator,
+            Foresight foresight,
+            Context context) {
+        this.layout = layout;
+        this.store = store;
+        this.schedule = schedule;
+        this.enumerator = enumerator;
+        this.foresight = foresight;
+        this.context = context;
+        wiring = layout.wiring;
+        IntStream.range(0, wiring.portCount())
+                .filter(port -> !schedule.unsureClients(port).isEmpty())
+                .forEach(port -> unsureRegions.set(wiring.region(wiring.portNode(port))));
+        // Where fill is a reason to lose, only the order of the answers is a good guess.
+        boolean fillMatters = layout.regions.stream().anyMatch(region -> region.contextual() && !region.stateless());
+        urgency = Comparator.<Firing>comparingInt(firing -> fillMatters ? 0 : reluctance(firing))
+                .thenComparingLong(firing -> firing.latestNs);
+    }
+
+    /** Takes make room, so they come first. An item that nobody took would block those behind it, so it comes last. */
+    private static int reluctance(Firing firing) {
+        return firing.ops.stream()
+                .mapToInt(op -> !op.client.puts ? 0 : op.item().ledger().takes.isEmpty() ? 2 : 1)
+                .max()
+                .orElseThrow();
+    }
+
+    /**
+     * A move that can be made without trying others: if the history can be explained at all, it can be with this move
+     * first. That holds when it is the only one that its region could make next, whatever the other regions do.
+     */
+    @Nullable
+    Move forced(int number) {
+        Layout.Region region = layout.regions.get(number);
+        if (!region.foreseeable || (!region.popped.isEmpty() && store.head(region.popped.getFirst()) == null)) {
+            return null;
+        }
+        List<Move> possible = new ArrayList<>(2);
+        long firstAnswerNs = Long.MAX_VALUE;
+        boolean whole = true;
+        for (Firing firing : schedule.ready(number)) {
+            if (firing.earliestNs > firstAnswerNs || possible.size() > 1) {
+                break;
+            }
+            firstAnswerNs = Math.min(firstAnswerNs, firing.latestNs);
+            whole &= collect(Purpose.FORESEE, number, firing, true, possible, 2);
+            if (!possible.isEmpty() && independent(region, possible.getFirst())) {
+                return ifEnabled(possible.getFirst());
+            }
+        }
+        if (possible.size() < 2) {
+            whole &= collectHidden(Purpose.FORESEE, number, possible, 2);
+        }
+        return whole && possible.size() == 1 ? ifEnabled(possible.getFirst()) : null;
+    }
+
+    /** Whether a move neither affects nor depends on any other, apart from their order. */
+    private static boolean independent(Layout.Region region, Move move) {
+        return region.stateless()
+                && !region.contextual()
+                && move.served().stream()
+                        .allMatch(served -> served.op().completed() && served.op().index == served.cursorBefore());
+    }
+
+    private @Nullable Move ifEnabled(Move move) {
+        boolean room = move.pushes().stream().allMatch(push -> store.hasRoom(push.buffer()));
+        return room && schedule.inTime(move) && allowed(List.of(move)) ? move : null;
+    }
+
+    /** All options, the likeliest first. They are worked out as they are asked for, which must be in the same state. */
+    Iterable<List<Move>> all() {
+        List<Firing> due = schedule.regionsWithReady().stream()
+                .mapToObj(schedule::due)
+                .flatMap(List::stream)
+                .sorted(urgency)
+                .toList();
+        List<Supplier<List<List<Move>>>> stages = new ArrayList<>();
+        due.forEach(firing -> stages.add(() -> alone(visible(firing, false))));
+        due.stream()
+                .filter(firing -> unsureRegions.get(firing.region))
+                .forEach(firing -> stages.add(() -> alone(visible(firing, true).stream()
+                        .filter(move -> move.uncertainOps() > 0)
+                        .toList())));
+        stages.add(() ->
+                alone(regions().mapToObj(this::hidden).flatMap(List::stream).toList()));
+        stages.add(() -> regions()
+                .filter(region -> layout.regions.get(region).contextual())
+                .mapToObj(this::together)
+                .flatMap(List::stream)
+                .toList());
+        return Iterables.concat(Iterables.transform(stages, Supplier::get));
+    }
+
+    private IntStream regions() {
+        return IntStream.range(0, layout.regions.size());
+    }
+
+    private List<List<Move>> alone(List<Move> moves) {
+        return moves.stream()
+                .sorted(Comparator.comparingLong(this::guesses))
+                .map(List::of)
+                .filter(this::allowed)
+                .toList();
+    }
+
+    /** How many operations a move supposes to have happened, for which nothing in the history speaks. */
+    private long guesses(Move move) {
+        return move.served().stream()
+                .filter(served -> served.op().uncertain() && !foresight.mustHaveFired(served.op()))
+                .count();
+    }
+
+    private boolean allowed(List<Move> moves) {
+        Optional<String> why = context.objection(moves);
+        objection = why.orElse(objection);
+        return why.isEmpty();
+    }
+
+    private List<Move> visible(Firing firing, boolean withUncertain) {
+        List<Move> moves = new ArrayList<>();
+        incomplete |= !collect(Purpose.FIRE, firing.region, firing, withUncertain, moves, MOVES_LIMIT);
+        return moves;
+    }
+
+    private List<Move> hidden(int region) {
+        List<Move> moves = new ArrayList<>();
+        incomplete |= !collectHidden(Purpose.FIRE, region, moves, MOVES_LIMIT);
+        return moves;
+    }
+
+    /** Unrelated moves may share an instant, and one may then be the other's reason to lose or to take a low input. */
+    private List<List<Move>> together(int region) {
+        List<Move> moves = new ArrayList<>(hidden(region));
+        schedule.due(region).forEach(firing -> moves.addAll(visible(firing, true)));
+        moves.removeIf(move -> move.wires().isEmpty());
+        List<BitSet> parts =
+                moves.stream().map(move -> context.parts(move.wires())).toList();
+        List<List<Integer>> sets = new ArrayList<>();
+        for (int first = 0; first < moves.size(); first++) {
+            if (context.objection(List.of(moves.get(first))).isPresent()) {
+                sets.add(List.of(first));
+            }
+        }
+        int singles = sets.size();
+        for (int grown = 0; grown < sets.size() && sets.size() < MOVES_LIMIT; grown++) {
+            List<Integer> set = sets.get(grown);
+            for (int next = set.size() == 1 ? 0 : set.getLast() + 1; next < moves.size(); next++) {
+                if (set.stream().map(parts::get).noneMatch(parts.get(next)::intersects)) {
+                    List<Integer> larger = new ArrayList<>(set);
+                    larger.add(next);
+                    sets.add(larger);
+                }
+            }
+        }
+        incomplete |= sets.size() >= MOVES_LIMIT;
+        return sets.stream()
+                .skip(singles)
+                .map(set -> set.stream().map(moves::get).toList())
+                .filter(this::allowed)
+                .toList();
+    }
+
+    private boolean collectHidden(Purpose purpose, int number, List<Move> moves, int limit) {
+        Layout.Region region = layout.regions.get(number);
+        for (int buffer : region.fallible) {
+            Item head = store.head(buffer);
+            Move aside = head == null ? null : Move.deadLetter(number, new Move.Stored(buffer, head));
+            if (head != null
+                    && aside != null
+                    && foresight.viable(aside)
+                    && Failures.mayFail(wiring, wiring.node(wiring.outputs(buffer)[0]), head.value())) {
+                moves.add(aside);
+            }
+        }
+        boolean needsClients = region.foreseeable && region.popped.isEmpty() && !unsureRegions.get(number);
+        return needsClients || collect(purpose, number, null, true, moves, limit);
+    }
+
+    /** Adds the viable moves that stand for a step, or the hidden ones. Returns whether those were all. */
+    private boolean collect(
+            Purpose purpose, int region, @Nullable Firing firing, boolean withUncertain, List<Move> moves, int limit) {
+        Map<Integer, List<Op>> requests = new HashMap<>();
+        List<Integer> required = new ArrayList<>();
+        for (Op op : firing == null ? List.<Op>of() : firing.ops) {
+            requests.put(op.client.port, List.of(op));
+            required.add(wiring.portWire(op.client.port));
+        }
+        long deadlineNs = purpose == Purpose.FORESEE ? Long.MAX_VALUE : schedule.deadlineNs();
+        Enumerator.Query query = new Enumerator.Query(
+                purpose,
+                region,
+                firing,
+                required,
+                port -> requests.computeIfAbsent(port, _ -> withUncertain ? uncertain(port, deadlineNs) : List.of()));
+        enumerator.visit(query, move -> {
+            if (foresight.viable(move)) {
+                moves.add(move);
+            }
+            return moves.size() < limit;
+        });
+        return moves.size() < limit && !enumerator.cutShort();
+    }
+
+    /** The uncertain operations that a port could serve next, if those before them never happened. */
+    private List<Op> uncertain(int port, long deadlineNs) {
+        List<Op> ops = new ArrayList<>();
+        for (Client client : schedule.unsureClients(port)) {
+            for (Op op : client.live.subList(client.cursor, client.live.size())) {
+                if (op.completed()) {
+                    break;
+                }
+                boolean sent = op.sentNs <= deadlineNs;
+                if (sent) {
+                    ops.add(op);
+                }
+                // Takes are all alike, so the first will do.
+                if (client.puts ? foresight.mustHaveFired(op) : sent) {
+                    break;
+                }
+            }
+        }
+        return ops;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.tidelock.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.reference.RandomConnectors;
+import dev.tidelock.verify.reference.RandomConnectors.Feature;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Set the property {@code seeds} to run more. */
+class RandomHistoriesTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 1000);
+    private static final int EVENTS = 80;
+    private static final Set<Feature> CARRYING =
+            EnumSet.complementOf(EnumSet.of(Feature.TRANSFORMER, Feature.RULES, Feature.SPOUT));
+
+    private static Value number(long number) {
+        return Value.json(Long.toString(number));
+    }
+
+    private static Findings check(Connector connector, List<Call> calls, boolean drained) {
+        HistoryChecker checker = new HistoryChecker(Map.of("c", connector))
+                .arrivalBound(Duration.ofNanos(ReferenceRun.DELAY_NS))
+                .drained(drained);
+        calls.forEach(checker::add);
+        return checker.check();
+    }
+
+    private static void assertNoAlarms(LongFunction<Findings> run) {
+        long undecided = LongStream.range(0, SEEDS)
+                .parallel()
+                .filter(seed -> {
+                    Findings findings = run.apply(seed);
+                    assertThat(findings.violations()).as("seed %d", seed).isEmpty();
+                    return findings.undecided().stream().anyMatch(why -> !why.contains("out of reach"));
+                })
+                .count();
+        System.out.println(undecided + " of " + SEEDS + " undecided");
+        assertThat(undecided).isLessThanOrEqualTo(SEEDS / 100);
+    }
+
+    @Test
+    void rightHistoriesAreExplained() {
+        assertNoAlarms(seed -> {
+            Connector connector = RandomConnectors.generate(seed);
+            LongFunction<Value> values = count -> number(seed % 4 == 0 ? count % 3 : count);
+            return check(connector, new ReferenceRun(connector, seed, seed % 3 == 0, values).run(EVENTS), false);
+        });
+    }
+
+    /** With fields, filters have known verdicts, so this is also where the live checker's routes are put to the test. */
+    @Test
+    void drainedHistoriesOfRecordsLoseNothing() {
+        assertNoAlarms(seed -> {
+            Connector connector = onField(RandomConnectors.generate(seed, 8, CARRYING));
+            List<Call> calls = new ReferenceRun(connector, seed, false, count -> Value.json("{\"n\":" + count + "}"))
+                    .runAndDrain(EVENTS);
+            return check(connector, calls == null ? List.of() : calls, true);
+        });
+    }
+
+    private static Connector onField(Connector connector) {
+        List<Connector.Channel> channels = connector.channels().stream()
+                .map(channel -> channel.primitive() instanceof Primitive.Filter filter
+                        ? new Connector.Channel(
+                                new Primitive.Filter(filter.expression().replace("value", "value.n")),
+                                channel.inputs(),
+                                channel.outputs(),
+                                channel.origin())
+                        : channel)
+                .toList();
+        return new Connector(connector.nodes(), connector.ports(), channels);
+    }
+
+    @Test
+    void aValueThatNothingMakesIsNeverExplained() {
+        long tried = LongStream.range(0, SEEDS / 4)
+                .parallel()
+                .filter(seed -> {
+                    Connector connector = RandomConnectors.generate(seed);
+                    List<Call> calls = new ArrayList<>(
+                            new ReferenceRun(connector, seed, false, RandomHistoriesTest::number).run(EVENTS));
+                    for (Call call : calls) {
+                        if (call.op() == Operation.TAKE && call.outcome() == Outcome.COMPLETED) {
+                            calls.set(calls.indexOf(call), Calls.withValue(call, Value.json("\"alien\"")));
+                            assertThat(check(connector, calls, false).clean())
+                                    .as("seed %d", seed)
+                                    .isFalse();
+                            return true;
+                        }
+                    }
+                    return false;
+                })
+                .count();
+        assertThat(tried).isGreaterThan(SEEDS / 8);
+    }
+}
