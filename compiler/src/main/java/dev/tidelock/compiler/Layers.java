@@ -12,17 +12,23 @@ import java.util.stream.IntStream;
 
 /** Sorts the shapes of a diagram into columns, so that arrows point right except where they close a cycle. */
 final class Layers {
-    private final List<List<Integer>> predecessors = new ArrayList<>();
-    private final List<List<Integer>> successors = new ArrayList<>();
+    private static final int MAX_WAYPOINTS = 100_000;
+
+    /** The shapes, then the waypoints. */
     final int[] columnOf;
-    /** Shapes of one column are at least 1 apart. */
+    /** Members of one column are at least 1 apart. */
     final double[] rowOf;
 
     final List<List<Integer>> columns = new ArrayList<>();
+    /** For each arrow, its first shape, its waypoints and its last shape. */
+    final List<List<Integer>> routes = new ArrayList<>();
+
+    private final List<List<Integer>> predecessors = new ArrayList<>();
+    private final List<List<Integer>> successors = new ArrayList<>();
 
     Layers(Diagram diagram) {
-        int size = diagram.shapes.size();
-        for (int shape = 0; shape < size; shape++) {
+        int shapes = diagram.shapes.size();
+        for (int shape = 0; shape < shapes; shape++) {
             predecessors.add(new ArrayList<>());
             successors.add(new ArrayList<>());
         }
@@ -30,12 +36,33 @@ final class Layers {
             predecessors.get(arrow.to()).add(arrow.from());
             successors.get(arrow.from()).add(arrow.to());
         }
-        columnOf = new int[size];
-        rowOf = new double[size];
+        columnOf = new int[shapes + MAX_WAYPOINTS];
         assignColumns();
+        predecessors.forEach(List::clear);
+        diagram.arrows.forEach(this::route);
+        rowOf = new double[predecessors.size()];
         columns.forEach(this::assignRows);
         double top = Arrays.stream(rowOf).min().orElse(0);
-        Arrays.setAll(rowOf, shape -> rowOf[shape] - top);
+        Arrays.setAll(rowOf, member -> rowOf[member] - top);
+    }
+
+    /** An arrow gets a row of its own in each column that it passes, so that it never runs behind a shape. */
+    private void route(Diagram.Arrow arrow) {
+        List<Integer> route = new ArrayList<>(List.of(arrow.from()));
+        int first = columnOf[arrow.from()] + 1;
+        int end = columnOf[arrow.to()];
+        if (predecessors.size() + end - first <= columnOf.length) {
+            for (int column = first; column < end; column++) {
+                int waypoint = predecessors.size();
+                predecessors.add(List.of(route.getLast()));
+                columnOf[waypoint] = column;
+                columns.get(column).add(waypoint);
+                route.add(waypoint);
+            }
+        }
+        predecessors.get(arrow.to()).add(route.getLast());
+        route.add(arrow.to());
+        routes.add(route);
     }
 
     /** Longest paths in topological order. When only cycles are left, the first waiting shape breaks one. */

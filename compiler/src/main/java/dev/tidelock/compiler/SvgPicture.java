@@ -2,6 +2,7 @@ package dev.tidelock.compiler;
 
 import com.google.common.xml.XmlEscapers;
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
@@ -19,6 +20,7 @@ final class SvgPicture {
     private final Diagram diagram;
     private final Layers layers;
     private final int[] columnCentres;
+    private final int[] columnWidths;
     private final int width;
     private final StringBuilder svg = new StringBuilder();
 
@@ -26,12 +28,14 @@ final class SvgPicture {
         this.diagram = diagram;
         layers = new Layers(diagram);
         columnCentres = new int[layers.columns.size()];
+        columnWidths = new int[columnCentres.length];
         int left = MARGIN;
         for (int column = 0; column < columnCentres.length; column++) {
             int widest = layers.columns.get(column).stream()
                     .mapToInt(this::width)
                     .max()
                     .orElse(0);
+            columnWidths[column] = widest;
             columnCentres[column] = left + widest / 2;
             left += widest + COLUMN_GAP;
         }
@@ -39,8 +43,7 @@ final class SvgPicture {
     }
 
     String render(String name) {
-        int bottom =
-                IntStream.range(0, diagram.shapes.size()).map(this::y).max().orElse(TOP);
+        int bottom = IntStream.range(0, layers.rowOf.length).map(this::y).max().orElse(TOP);
         write("""
         <svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %1$d %2$d" width="%1$d" height="%2$d" \
         font-family="monospace" font-size="11">
@@ -51,7 +54,7 @@ final class SvgPicture {
         <text x="24" y="46" fill="#555">a colour for each region; white boxes are buffers; ? put, ! take; \
         <tspan fill="%4$s">dashed wires are cut</tspan></text>
         """, width, bottom + 2 * ROW_HEIGHT, escaped(name), Diagram.CUT_COLOUR);
-        diagram.arrows.forEach(this::drawArrow);
+        IntStream.range(0, diagram.arrows.size()).forEach(this::drawArrow);
         boolean severalShards = diagram.shapes.stream()
                         .map(shape -> shape.place().shard())
                         .distinct()
@@ -63,26 +66,31 @@ final class SvgPicture {
         return svg.append("</svg>\n").toString();
     }
 
-    private void drawArrow(Diagram.Arrow arrow) {
-        int fromX = x(arrow.from()) + width(arrow.from()) / 2;
-        int toX = x(arrow.to()) - width(arrow.to()) / 2;
-        int fromY = y(arrow.from());
-        int toY = y(arrow.to());
-        int columns = layers.columnOf[arrow.to()] - layers.columnOf[arrow.from()];
-        int reach = columns > 0 ? (toX - fromX) / 2 : 2 * COLUMN_GAP;
-        // An arrow that passes other columns bends, so that it does not seem to end at the shapes in them.
-        int bend = columns == 1 ? 0 : columns > 1 ? -ROW_HEIGHT * 2 / 3 : 2 * ROW_HEIGHT;
+    private void drawArrow(int index) {
+        List<Integer> route = layers.routes.get(index);
+        write("<path d=\"M%d %d", x(route.getFirst()) + width(route.getFirst()) / 2, y(route.getFirst()));
+        for (int leg = 1; leg < route.size(); leg++) {
+            int from = route.get(leg - 1);
+            int to = route.get(leg);
+            int fromX = x(from) + columnWidths[layers.columnOf[from]] / 2;
+            int toX = x(to) - columnWidths[layers.columnOf[to]] / 2;
+            boolean closesCycle = toX < fromX;
+            int reach = closesCycle ? COLUMN_GAP : (toX - fromX) / 2;
+            int below = Math.max(y(from), y(to)) + 2 * ROW_HEIGHT;
+            write(
+                    "H%dC%d %d %d %d %d %d",
+                    fromX,
+                    fromX + reach,
+                    closesCycle ? below : y(from),
+                    toX - reach,
+                    closesCycle ? below : y(to),
+                    toX,
+                    y(to));
+        }
         write(
-                "<path d=\"M%d %dC%d %d %d %d %d %d\" fill=\"none\" marker-end=\"url(#head)\" %s/>\n",
-                fromX,
-                fromY,
-                fromX + reach,
-                fromY + bend,
-                toX - reach,
-                toY + bend,
-                toX,
-                toY,
-                arrow.cut()
+                "H%d\" fill=\"none\" marker-end=\"url(#head)\" %s/>\n",
+                x(route.getLast()) - width(route.getLast()) / 2,
+                diagram.arrows.get(index).cut()
                         ? "class=\"cut\" stroke=\"" + Diagram.CUT_COLOUR
                                 + "\" stroke-width=\"2\" stroke-dasharray=\"6 4\""
                         : "stroke=\"#666\"");
@@ -112,7 +120,7 @@ final class SvgPicture {
     }
 
     private int width(int shape) {
-        String label = diagram.shapes.get(shape).label();
+        String label = shape < diagram.shapes.size() ? diagram.shapes.get(shape).label() : "";
         return label.isEmpty() ? DOT_SIZE : CHARACTER_WIDTH * label.length() + SHAPE_HEIGHT;
     }
 

@@ -104,8 +104,8 @@ final class RuleSolver {
                 .filter(update -> !update.getValue().equals(new Term.Memory(update.getKey())))
                 .map(update -> new Assignment(update.getKey(), update.getValue()))
                 .toList();
-        if (inputs.isEmpty() && written.isEmpty()) {
-            throw new Fault(rule, "a rule must fire at least one port; give it one, on a hidden node if need be");
+        if (inputs.isEmpty() && written.isEmpty() && updates.isEmpty()) {
+            throw new Fault(rule, "this rule fires no port and sets no cell");
         }
         return new Rule(inputs, written, guards, changed);
     }

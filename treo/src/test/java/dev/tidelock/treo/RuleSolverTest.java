@@ -90,6 +90,12 @@ class RuleSolverTest {
     }
 
     @Test
+    void aRuleMayOnlyMoveItemsBetweenCells() {
+        assertThat(only("{~a} $m' = *, $n' = $m").updates())
+                .containsExactly(new Assignment(0, EMPTY), new Assignment(1, CELL));
+    }
+
+    @Test
     void initialValuesMayLackTheirSemicolon() {
         assertThat(automaton("$x = k + 1; $y = null; $z = k {b} b = $z").cells())
                 .containsExactly(
