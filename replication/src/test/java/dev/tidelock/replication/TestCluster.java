@@ -34,6 +34,7 @@ final class TestCluster implements AutoCloseable {
     private final ReplicationOptions options;
     private final Map<String, Server> running = new ConcurrentSkipListMap<>();
     private long nextNumber;
+    private volatile String muted = "";
 
     record Server(String id, Transport transport, Replication replication, Group group, Ledger ledger) {
         CompletableFuture<Boolean> append(long term, byte[] record) {
@@ -63,7 +64,8 @@ final class TestCluster implements AutoCloseable {
             other.transport().setAddress(id, transport.address());
             transport.setAddress(other.id(), other.transport().address());
         }
-        var replication = Replication.start(transport, root.resolve(id), options);
+        var replication =
+                Replication.start(MutedTransport.of(transport, () -> id.equals(muted)), root.resolve(id), options);
         var ledger = new Ledger();
         var server = new Server(id, transport, replication, replication.startGroup(GROUP, members, ledger), ledger);
         running.put(id, server);
@@ -74,12 +76,22 @@ final class TestCluster implements AutoCloseable {
     void kill(String... ids) {
         List<Server> killed = Stream.of(ids).map(this::server).toList();
         killed.forEach(server -> server.transport().close());
-        killed.forEach(server -> running.remove(server.id()).replication().close());
+        killed.forEach(server -> server.replication().close());
+        killed.forEach(server -> running.remove(server.id()));
+    }
+
+    /** The server answers others, but its own requests fail, so it never passes its gate or leads. */
+    void mute(String id) {
+        muted = id;
+    }
+
+    void unmute() {
+        muted = "";
     }
 
     void stop(String id) {
         server(id).replication().close();
-        running.remove(id).transport().close();
+        kill(id);
     }
 
     Server server(String id) {

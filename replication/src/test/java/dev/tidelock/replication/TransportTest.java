@@ -1,0 +1,263 @@
+package dev.tidelock.replication;
+
+import static dev.tidelock.replication.Await.PATIENCE;
+import static dev.tidelock.replication.Await.eventually;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssertAlternative;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransportTest {
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    private static final int ECHO = 0;
+    private static final byte[] PING = {1, 2, 3};
+
+    private final List<Transport> started = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void closeAll() {
+        started.forEach(Transport::close);
+    }
+
+    private Transport start(String id) throws IOException {
+        return start(new TransportOptions("harbour", id, ANY_PORT));
+    }
+
+    private Transport start(String id, TransportOptions.@Nullable Tls tls, @Nullable TestProxy proxy)
+            throws IOException {
+        Transport transport =
+                start(new TransportOptions("harbour", id, ANY_PORT, null, tls, proxy == null ? null : proxy.address()));
+        if (proxy != null) {
+            proxy.name(transport.address(), id);
+        }
+        return transport;
+    }
+
+    private Transport start(TransportOptions options) throws IOException {
+        Transport transport = Transport.start(options);
+        transport.onRequest(ECHO, (_, request) -> completedFuture(request));
+        started.forEach(earlier -> earlier.setAddress(options.serverId(), transport.address()));
+        started.add(transport);
+        return transport;
+    }
+
+    private static CompletableFuture<byte[]> ping(Transport from, String to) {
+        return from.request(to, ECHO, PING, PATIENCE.multipliedBy(2));
+    }
+
+    private static void assertAnswers(Transport from, String to) {
+        eventually(() -> assertThat(ping(from, to)).succeedsWithin(PATIENCE).isEqualTo(PING));
+    }
+
+    private static ThrowableAssertAlternative<?> failureOf(CompletableFuture<?> future) {
+        return assertThat(future).failsWithin(PATIENCE).withThrowableThat().havingCause();
+    }
+
+    @Test
+    void messagesOfEverySizeArriveWholeAndInOrder() throws IOException {
+        Transport a = start("a");
+        List<byte[]> received = new CopyOnWriteArrayList<>();
+        start("b").onMessage(1, (_, message) -> received.add(message));
+        var random = new Random(1);
+        List<byte[]> sent = IntStream.range(0, 2000)
+                .mapToObj(i -> new byte[i % 5 == 0 ? 0 : random.nextInt(1 << random.nextInt(19))])
+                .toList();
+        for (byte[] message : sent) {
+            random.nextBytes(message);
+            a.send("b", 1, message);
+        }
+        eventually(() -> assertThat(received.size()).isEqualTo(sent.size()));
+        assertThat(received.toArray()).isEqualTo(sent.toArray());
+    }
+
+    @Test
+    void aSmallMessageOvertakesAHugeOneOnAnotherChannel() throws IOException {
+        Transport a = start("a");
+        Transport b = start("b");
+        List<Integer> sizes = new CopyOnWriteArrayList<>();
+        b.onMessage(1, (_, message) -> sizes.add(message.length));
+        b.onMessage(2, (_, message) -> sizes.add(message.length));
+        a.send("b", 1, new byte[64 << 20]);
+        a.send("b", 2, PING);
+        eventually(() -> assertThat(sizes).containsExactly(PING.length, 64 << 20));
+        assertThatThrownBy(() -> a.send("b", 1, new byte[Transport.MAX_MESSAGE_BYTES + 1]))
+                .hasMessageContaining("over the limit");
+    }
+
+    @Test
+    void aRequestIsAnsweredFailsOrTimesOut() throws IOException {
+        Transport a = start("a");
+        Transport b = start("b");
+        b.onRequest(1, (from, _) -> {
+            throw new IllegalStateException("no room for " + from);
+        });
+        b.onRequest(2, (_, _) -> new CompletableFuture<>());
+        assertAnswers(a, "a");
+        assertAnswers(a, "b");
+        failureOf(a.request("b", 1, PING, PATIENCE)).withMessage("no room for a");
+        failureOf(a.request("b", 2, PING, Duration.ofMillis(50))).isInstanceOf(TimeoutException.class);
+        failureOf(a.request("b", 3, PING, PATIENCE)).withMessage("b is not ready");
+        failureOf(ping(a, "nobody")).withMessageContaining("its address is not known");
+    }
+
+    @Test
+    void aReplyMeantForAnEarlierRunAnswersNothing() throws IOException {
+        Transport first = start("a");
+        Transport b = start("b");
+        List<CompletableFuture<byte[]>> replies = new CopyOnWriteArrayList<>();
+        b.onRequest(1, (_, _) -> {
+            var reply = new CompletableFuture<byte[]>();
+            replies.add(reply);
+            return reply;
+        });
+        var abandoned = first.request("b", 1, PING, PATIENCE);
+        eventually(() -> assertThat(replies).hasSize(1));
+        first.close();
+        failureOf(abandoned).isInstanceOf(IOException.class);
+        Transport second = start("a");
+        second.setAddress("b", b.address());
+        var fresh = second.request("b", 1, PING, PATIENCE);
+        eventually(() -> assertThat(replies).hasSize(2));
+        replies.get(0).complete(new byte[] {0});
+        replies.get(1).complete(new byte[] {1});
+        assertThat(fresh).succeedsWithin(PATIENCE).isEqualTo(new byte[] {1});
+    }
+
+    @Test
+    void aSeedIsIdentifiedUnlessItBelongsToAnotherCluster() throws IOException {
+        Transport seed = start("seed");
+        Transport joiner = start(new TransportOptions("", "joiner", ANY_PORT));
+        assertThat(joiner.identify(seed.address(), PATIENCE))
+                .succeedsWithin(PATIENCE)
+                .isEqualTo("seed");
+        assertAnswers(joiner, "seed");
+        joiner.setClusterId("airport");
+        failureOf(joiner.identify(seed.address(), PATIENCE)).withMessageContaining("belongs to cluster harbour");
+        failureOf(joiner.identify("no-port", PATIENCE)).withMessageContaining("HOST:PORT");
+    }
+
+    @Test
+    void anotherServerAtAnAddressGetsNothing() throws IOException {
+        Transport a = start("a");
+        a.setAddress("b", start("c").address());
+        failureOf(ping(a, "b")).withMessageContaining("server c answers at its address");
+    }
+
+    @Test
+    void aClosedPeerIsReportedAndFoundAgainAtItsNewAddress() throws IOException {
+        Transport a = start("a");
+        Transport b = start("b");
+        List<String> lost = new CopyOnWriteArrayList<>();
+        a.onPeerLost(lost::add);
+        assertAnswers(a, "b");
+        b.close();
+        eventually(() -> assertThat(lost).contains("b"));
+        failureOf(ping(a, "b")).withMessageContaining("refused");
+        start("b");
+        assertAnswers(a, "b");
+    }
+
+    @Test
+    void aSilentConnectionIsGivenUpAndDialledAgain() throws IOException {
+        try (var proxy = new TestProxy(Duration.ZERO)) {
+            Transport a = start("a", null, proxy);
+            start("b", null, proxy);
+            assertAnswers(a, "b");
+            proxy.isolate("b");
+            failureOf(ping(a, "b")).withMessageContaining("fell silent");
+            proxy.heal();
+            assertAnswers(a, "b");
+        }
+    }
+
+    @Test
+    void aRequestWhoseReplyWasLostFailsOnceThePeerIsHeardAgain() throws IOException {
+        try (var proxy = new TestProxy(Duration.ZERO)) {
+            Transport a = start("a", null, proxy);
+            Transport b = start("b", null, proxy);
+            var gaveUp = new CompletableFuture<String>();
+            b.onPeerLost(gaveUp::complete);
+            proxy.cut((from, _) -> from.equals("b"));
+            var unanswered = ping(a, "b");
+            assertThat(gaveUp).succeedsWithin(PATIENCE);
+            proxy.heal();
+            assertAnswers(a, "b");
+            failureOf(unanswered).withMessageContaining("may have been lost");
+        }
+    }
+
+    @Test
+    void aClientOnTheWrongPortIsHungUpOn() throws IOException {
+        int port = HostAndPort.fromString(start("a").address()).getPort();
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThatThrownBy(() -> start(new TransportOptions(
+                        "harbour", "b", new InetSocketAddress(InetAddress.getLoopbackAddress(), port))))
+                .hasMessageContaining("cannot listen for other servers");
+    }
+
+    @Test
+    void tlsAdmitsOnlyServersOfTheSameAuthority() throws Exception {
+        X509Bundle authority = authority();
+        try (var proxy = new TestProxy(Duration.ZERO)) {
+            List<Transport> outsiders = List.of(
+                    start("plain", null, null),
+                    start("client", files(authority, authority, false), null),
+                    start("stranger", files(authority, authority(), true), null));
+            Transport a = start("a", files(authority, authority, true), proxy);
+            Transport b = start("b", files(authority, authority, true), null);
+            proxy.name(b.address(), "b");
+            assertAnswers(a, "b");
+            for (Transport outsider : outsiders) {
+                failureOf(outsider.identify(b.address(), PATIENCE)).isInstanceOf(IOException.class);
+                failureOf(b.identify(outsider.address(), PATIENCE)).isInstanceOf(IOException.class);
+            }
+        }
+    }
+
+    private static X509Bundle authority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    private TransportOptions.Tls files(X509Bundle trusted, X509Bundle issuer, boolean server) throws Exception {
+        var builder = new CertificateBuilder().subject("CN=holder").addExtendedKeyUsageClientAuth();
+        X509Bundle own = (server ? builder.addExtendedKeyUsageServerAuth() : builder).buildIssuedBy(issuer);
+        return new TransportOptions.Tls(
+                pem(trusted.getCertificatePEM()), pem(own.getCertificatePEM()), pem(own.getPrivateKeyPEM()));
+    }
+
+    private Path pem(String text) throws IOException {
+        return Files.writeString(Files.createTempFile(folder, "tls", ".pem"), text);
+    }
+}
