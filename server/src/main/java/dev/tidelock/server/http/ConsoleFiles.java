@@ -7,7 +7,24 @@ import java.util.List;
 
 /** The web console. Only the files named here are served. */
 final class ConsoleFiles {
-    private static final List<String> PATHS = List.of("/");
+    private static final List<String> PATHS = List.of(
+            "/",
+            "/activity.js",
+            "/api.js",
+            "/app.js",
+            "/cluster-view.js",
+            "/connector-view.js",
+            "/console.css",
+            "/dom.js",
+            "/graph.js",
+            "/icon.svg",
+            "/layout.js",
+            "/painter.js",
+            "/palette.js",
+            "/panel.js",
+            "/picture.js",
+            "/shapes.js",
+            "/step-log.js");
 
     private ConsoleFiles() {}
 

@@ -1,0 +1,103 @@
+const TOKEN_KEY = "tidelock-token";
+const CALL_TIMEOUT_MS = 30_000;
+
+export class ApiError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/** @param {string} token */
+export function useToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, encodeURIComponent(token.trim()));
+}
+
+/**
+ * @template {keyof Operations} Method
+ * @param {Method} method
+ * @param {object} request
+ * @returns {Promise<Operations[Method]>}
+ */
+export async function call(method, request) {
+  const response = await post(method, request, AbortSignal.timeout(CALL_TIMEOUT_MS));
+  return JSON.parse(await response.text(), method === "inspect" ? keepDigits : undefined);
+}
+
+/**
+ * Follows a connector's steps until the signal aborts or the server goes.
+ * @param {string} connector
+ * @param {AbortSignal} signal
+ * @param {(lines: string[]) => void} onLines each is a {@link Step} in JSON
+ */
+export async function trace(connector, signal, onLines) {
+  const response = await post("trace", { connector }, signal);
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let partial = "";
+  for (let chunk = await reader?.read(); chunk && !chunk.done; chunk = await reader?.read()) {
+    const lines = (partial + chunk.value).split("\n");
+    partial = lines.pop() ?? "";
+    onLines(lines);
+  }
+}
+
+/**
+ * Repeats a task while the tab is visible. A slow one is run less often, so that watching costs the cluster little.
+ * @param {number} intervalMs
+ * @param {AbortSignal} signal
+ * @param {() => Promise<void>} task
+ * @param {(error: Error) => void} onError
+ */
+export async function poll(intervalMs, signal, task, onError) {
+  while (!signal.aborted) {
+    const started = performance.now();
+    if (!document.hidden) {
+      await task().catch(onError);
+    }
+    const pauseMs = Math.min(10 * intervalMs, Math.max(intervalMs, 4 * (performance.now() - started)));
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+  }
+}
+
+/**
+ * @param {string} method
+ * @param {object} request
+ * @param {AbortSignal} signal
+ */
+async function post(method, request, signal) {
+  const headers = new Headers({ "Content-Type": "application/json" });
+  if (hasToken()) {
+    headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`);
+  }
+  const response = await fetch(`v1/${method}`, {
+    method: "POST",
+    headers,
+    body: JSON.stringify(request),
+    signal,
+  }).catch(() => {
+    throw new ApiError(0, "This server does not answer");
+  });
+  if (!response.ok) {
+    throw new ApiError(response.status, (await response.json()).error);
+  }
+  return response;
+}
+
+/**
+ * An item's numbers may have more digits than JavaScript's.
+ * @param {string} _key
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ */
+function keepDigits(_key, value, context) {
+  const source = context?.source;
+  return typeof value === "number" && source && source !== String(value) ? (JSON.rawJSON?.(source) ?? value) : value;
+}

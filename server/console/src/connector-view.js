@@ -1,0 +1,168 @@
+import { activityOf } from "./activity.js";
+import { call, poll } from "./api.js";
+import { button, byName, counted, firstRows, make, show, swatch } from "./dom.js";
+import { buildGraph, foldable, isCut } from "./graph.js";
+import { layOut } from "./layout.js";
+import { serverColours } from "./palette.js";
+import { Panel } from "./panel.js";
+import { Picture } from "./picture.js";
+import { stepLog } from "./step-log.js";
+
+const REFRESH_MS = 1000;
+const SERVERS_IN_LEGEND = 9;
+
+/**
+ * The page of one connector.
+ * @implements {View}
+ */
+export class ConnectorView {
+  closing = new AbortController();
+  /** @type {{description: Description, activity: Activity, atMs: number} | undefined} */
+  latest;
+  /** @type {Graph} */
+  graph = { vertices: [], edges: [] };
+  /** @type {Set<string>} */
+  folded = new Set();
+  shape = "";
+  facts = make("p", "quiet facts");
+  problem = make("p", "problem");
+  legend = make("div", "legend");
+
+  /**
+   * @param {string} name
+   * @param {Status} status
+   */
+  constructor(name, status) {
+    const closed = this.closing.signal;
+    this.name = name;
+    this.colourOf = serverColours(status);
+    this.picture = new Picture(closed, (vertex) => this.choose(vertex));
+    this.panel = new Panel(name, closed, (port) => this.reveal(port));
+    this.foldButton = button("", () => this.toggleFolds());
+    this.foldButton.hidden = true;
+    const tools = make(
+      "div",
+      "tools",
+      this.foldButton,
+      button("", () => this.picture.zoom(1 / 1.6), "Zoom out"),
+      button("", () => this.picture.zoom(1.6), "Zoom in"),
+      button("", () => this.picture.fit(), "Fit"),
+    );
+    this.element = make(
+      "div",
+      "connector",
+      make("header", "", make("div", "name", make("h1", "name", name), this.facts), tools),
+      make("div", "stage card", this.problem, this.picture.element, this.legend),
+      stepLog(name, closed),
+      this.panel.element,
+    );
+    poll(
+      REFRESH_MS,
+      closed,
+      () => this.refresh(),
+      (error) => {
+        this.problem.textContent = error.message;
+      },
+    );
+  }
+
+  /** @param {Status} status */
+  update(status) {
+    this.colourOf = serverColours(status);
+  }
+
+  close() {
+    this.closing.abort();
+  }
+
+  async refresh() {
+    const description = await call("describe", { connector: this.name });
+    const atMs = performance.now();
+    const shape = JSON.stringify([description.connector, description.nodes.map((node) => node.shard)]);
+    const activity = activityOf(description, this.latest?.activity, (atMs - (this.latest?.atMs ?? 0)) / 1000);
+    this.latest = { description, activity, atMs };
+    this.problem.textContent = "";
+    if (shape !== this.shape) {
+      this.shape = shape;
+      this.fold(foldable(description));
+    }
+    this.facts.textContent = facts(description, activity);
+    this.showLegend(description);
+    this.panel.update(description, activity, this.colourOf);
+    this.draw();
+  }
+
+  /** @param {Set<string>} instances */
+  fold(instances) {
+    if (this.latest) {
+      this.folded = instances;
+      this.graph = buildGraph(this.latest.description, instances);
+      layOut(this.graph, this.picture.aspect);
+      this.foldButton.hidden = foldable(this.latest.description).size === 0;
+      this.foldButton.textContent = instances.size > 0 ? "Unfold all" : "Fold";
+      this.draw();
+    }
+  }
+
+  toggleFolds() {
+    this.fold(this.latest && this.folded.size === 0 ? foldable(this.latest.description) : new Set());
+  }
+
+  /** @param {Vertex} vertex */
+  choose(vertex) {
+    if (vertex.kind === "port") {
+      this.panel.select("port", vertex.label);
+    } else if (vertex.kind === "fold") {
+      this.fold(new Set([...this.folded].filter((instance) => instance !== vertex.label)));
+      const opened = this.graph.vertices.find((candidate) => candidate.node === vertex.node);
+      if (opened) this.picture.reveal(opened);
+    }
+  }
+
+  /** @param {string | null} port */
+  reveal(port) {
+    const vertex = this.graph.vertices.find((candidate) => candidate.kind === "port" && candidate.label === port);
+    if (vertex) this.picture.reveal(vertex);
+    this.draw();
+  }
+
+  draw() {
+    if (this.latest) {
+      const { graph, colourOf } = this;
+      this.picture.show({ ...this.latest, graph, colourOf, selectedPort: this.panel.selectedPort });
+    }
+  }
+
+  /** @param {Description} description */
+  showLegend(description) {
+    const servers = [...new Set(description.nodes.filter((node) => node.shard >= 0).map((node) => node.server))];
+    show(this.legend, [
+      ...firstRows(
+        servers.sort((left, right) => byName(left ?? "", right ?? "")),
+        SERVERS_IN_LEGEND,
+        (server) => make("span", "row", swatch(this.colourOf(server)), make("span", "", server ?? "no leader")),
+      ),
+      make("span", "name"),
+      ...["region", "flowing", "idle", "buffer", "cut"].map((key) =>
+        make("span", "row", make("i", `key ${key}`), make("span", "", key)),
+      ),
+    ]);
+  }
+}
+
+/**
+ * @param {Description} description
+ * @param {Activity} activity
+ */
+function facts(description, activity) {
+  const { channels } = description.connector;
+  const placed = description.nodes.filter((node) => node.shard >= 0);
+  const flowing = activity.flowing.reduce((sum, flag) => sum + flag, 0);
+  return [
+    counted(channels.length, "channel"),
+    counted(new Set(placed.map((node) => node.region)).size, "region"),
+    counted(channels.filter((channel) => isCut(description, channel)).length, "cut"),
+    counted(new Set(placed.map((node) => node.server).filter(Boolean)).size, "server"),
+    flowing > 0 ? "flowing" : "at rest",
+  ].join(" · ");
+}

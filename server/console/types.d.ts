@@ -1,0 +1,151 @@
+// The admin API's replies, as docs/api.md describes them, and the console's picture of a connector.
+
+interface Status {
+  servers: ServerStatus[];
+  underReplicated: number;
+  unavailable: number;
+  catalog: ShardStatus;
+  shards: ShardStatus[];
+  connectors: ConnectorStatus[];
+}
+
+interface ServerStatus {
+  id: string;
+  site: string;
+  machine: string;
+  address: string;
+  up: boolean;
+  state: string;
+}
+
+interface ShardStatus {
+  id: number;
+  leader: string | null;
+  copies: string[];
+  waitingFor: string | null;
+}
+
+interface ConnectorStatus {
+  name: string;
+  state: string;
+  ports: { name: string; operation: string }[];
+  fragments: { server: string | null }[];
+  buffers: { name: string; fill: number | null; capacity: number }[];
+}
+
+interface Description {
+  name: string;
+  connector: { nodes: string[]; ports: { name: string; node: number; operation: string }[]; channels: Channel[] };
+  nodes: { name: string; region: number; shard: number; server: string | null }[];
+  ends: End[];
+}
+
+interface Channel {
+  primitive: { is: string; expression?: string; capacity?: number };
+  inputs: number[];
+  outputs: number[];
+  origin: string;
+}
+
+interface End {
+  kind: string;
+  name: string;
+  flowed: number;
+  waiting: number;
+  capacity: number;
+}
+
+interface Explanation {
+  causes: { kind: string; name: string; server: string | null; text: string }[];
+}
+
+interface Inspection {
+  buffers: BufferContent[];
+  deadLetters: BufferContent | null;
+  ports: { name: string; clients: { client: string; done: number; nextSeq: number; waiting: number }[] }[];
+  unreachable: string[];
+}
+
+interface BufferContent {
+  name: string;
+  fill: number;
+  items: { value: unknown }[];
+}
+
+interface Step {
+  step: string;
+  negotiated: boolean;
+  uses: { kind: string; name: string; value: string | null }[];
+}
+
+interface Operations {
+  status: Status;
+  describe: Description;
+  why: Explanation;
+  inspect: Inspection;
+}
+
+/** What happened at a connector between two descriptions. Ends are keyed by kind and name. */
+interface Activity {
+  ends: Map<string, End & { perSecond: number }>;
+  /** By channel index. */
+  flowing: Uint8Array;
+  /** By channel index: the items in a fifo. */
+  fill: Float64Array;
+}
+
+/** A node, a folded instance, or a channel with other than one input and one output. */
+interface Vertex {
+  kind: "node" | "port" | "fold" | "channel";
+  label: string;
+  /** A node that stands for it, which gives its region and server. */
+  node: number;
+  /** For a port: "put" or "take". */
+  operation: string;
+  /** For a fold, the channels inside it; for a channel, itself. */
+  channels: number[];
+  x: number;
+  y: number;
+}
+
+interface Edge {
+  from: Vertex;
+  to: Vertex;
+  /** The nodes at its two ends. */
+  nodes: [number, number];
+  /** Parallel channels between folds share an edge. */
+  channels: number[];
+  /** The primitive's name, or "" for an arm of a channel that has a vertex of its own. */
+  kind: string;
+  cut: boolean;
+}
+
+interface Graph {
+  vertices: Vertex[];
+  edges: Edge[];
+}
+
+/** All that one frame of the picture shows. */
+interface Scene {
+  graph: Graph;
+  description: Description;
+  activity: Activity;
+  selectedPort: string | null;
+  colourOf(server: string | null): string;
+}
+
+interface Camera {
+  x: number;
+  y: number;
+  scale: number;
+}
+
+interface View {
+  element: HTMLElement;
+  update(status: Status): void;
+  close(): void;
+}
+
+interface JSON {
+  rawJSON?(text: string): unknown;
+}

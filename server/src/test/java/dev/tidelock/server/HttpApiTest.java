@@ -1,0 +1,237 @@
+package dev.tidelock.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.model.Json;
+import dev.tidelock.server.Http.Answer;
+import dev.tidelock.treo.Treo;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+
+/** The HTTP API of a real cluster of three. Requests go to each server in turn, so most are forwarded. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(90)
+class HttpApiTest {
+    private final ThrowawayCluster cluster = ThrowawayCluster.start(3);
+    private int turn;
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aPutAndATakeShareAStepAndTheValueArrivesAsSent() {
+        deploySync("meet");
+        String value = "{ 'b' : 1.10,\n'a': ['é😀\\u0041', 12345678901234567890123] }";
+        CompletableFuture<Answer> take = anyServer().postLater("take", request("meet/out", "'seq': 1"));
+        Answer put = put("meet/in", 1, value);
+        assertThat(put.status()).isEqualTo(200);
+        assertThat(take.join().body())
+                .isEqualTo("{'outcome':'completed','step':'%s','value':%s}"
+                        .formatted(put.field("step"), value)
+                        .replace('\'', '"'));
+    }
+
+    @Test
+    void nullOpaqueAndLargeValuesPass() {
+        deployFifo("kinds");
+        String large = "x".repeat(1 << 20);
+        put("kinds/in", 1, "null");
+        post("put", "kinds/in", "'seq': 2, 'valueBase64': '/wD+'");
+        put("kinds/in", 3, "'" + large + "'");
+        assertThat(take("kinds/out", 1).json().get("value").isNull()).isTrue();
+        assertThat(take("kinds/out", 2).field("valueBase64")).isEqualTo("/wD+");
+        assertThat(take("kinds/out", 3).field("value")).isEqualTo(large);
+    }
+
+    @Test
+    void aRepeatGetsTheFirstOutcomeThroughEveryServer() {
+        deployFifo("again");
+        Answer refused = post("take", "again/out", "'seq': 1, 'timeoutMs': 20");
+        assertThat(refused).isEqualTo(new Answer(409, "{\"outcome\":\"refused\",\"reason\":\"timeout\"}"));
+        Answer completed = put("again/in", 1, "1");
+        for (int i = 0; i < 3; i++) {
+            assertThat(put("again/in", 1, "1")).isEqualTo(completed);
+            assertThat(take("again/out", 1)).isEqualTo(refused);
+        }
+    }
+
+    @Test
+    void misusedNumbersGetTheirStatusCodes() {
+        deployFifo("rules");
+        put("rules/in", 1, "1");
+        assertThat(put("rules/in", 1, "2").status()).isEqualTo(422);
+        assertThat(post("put", "rules/in", "'seq': 2, 'value': 2, 'done': 5").status())
+                .isEqualTo(422);
+        assertThat(post("put", "rules/in", "'seq': 3, 'value': 3, 'timeoutMs': 20")
+                        .field("outcome"))
+                .isEqualTo("unknown");
+        assertThat(post("done", "rules/in", "'done': 1").field("done")).isEqualTo("1");
+        assertThat(put("rules/in", 1, "1").status()).isEqualTo(410);
+        assertThat(put("rules/in", 1_000_000, "1").status()).isEqualTo(429);
+        assertThat(take("rules/in", 2).status()).isEqualTo(400);
+        assertThat(cluster.admin()
+                        .status(new Status("rules"))
+                        .connectors()
+                        .getFirst()
+                        .buffers()
+                        .getFirst()
+                        .fill())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aRestartedClientLearnsItsNextSeqAndKeptItems() {
+        deployFifo("back");
+        for (int seq = 1; seq <= 3; seq++) {
+            put("back/in", seq, "'item " + seq + "'");
+            take("back/out", seq);
+        }
+        post("done", "back/out", "'done': 1");
+        JsonNode resumed = post("resume", "back/out", "'after': 0").json();
+        assertThat(resumed.get("nextSeq").asInt()).isEqualTo(4);
+        assertThat(resumed.get("kept").findValuesAsText("seq")).containsExactly("2", "3");
+        assertThat(resumed.get("kept").findValuesAsText("value")).containsExactly("item 2", "item 3");
+        assertThat(post("resume", "back/out", "'after': 2").json().get("kept")).hasSize(1);
+
+        assertThat(post("forget", "back/in", "'timeoutMs': 9000").status()).isEqualTo(200);
+        assertThat(post("resume", "back/in", "'after': 0").field("nextSeq")).isEqualTo("1");
+    }
+
+    @Test
+    void aTakeWhoseConnectionHasClosedGetsNoItem() throws Exception {
+        deploySync("gone");
+        Http follower = new Http(cluster.http((cluster.leaderOf("gone", "out") + 1) % 3));
+        try (var _ = follower.write(Http.rawPost("take", request("gone/out", "'seq': 1")))) {
+            awaitWaitingTakes("gone", 1);
+        }
+        awaitWaitingTakes("gone", 0);
+        assertThat(post("put", "gone/in", "'seq': 1, 'value': 1, 'timeoutMs': 50")
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void aConnectorIsUsableAtEveryServerOnceDeployedAndAtNoneOnceUndeployed() {
+        Object connector = Treo.compileText("fresh", "import reo.fifo; fresh(in, out) { fifo<9>(in, out) }", Map.of());
+        byte[] deploy =
+                Json.write(Map.of("name", "fresh", "connector", connector)).toByteArray();
+        Http http = anyServer();
+        assertThat(http.send(http.request("/v1/deploy").POST(BodyPublishers.ofByteArray(deploy)))
+                        .join()
+                        .field("applied"))
+                .isEqualTo("true");
+        for (int seq = 1; seq <= 3; seq++) {
+            assertThat(put("fresh/in", seq, "0").status()).isEqualTo(200);
+        }
+        assertThat(put("frseh/in", 1, "0").field("error")).endsWith("did you mean 'fresh'?");
+        assertThat(anyServer().post("undeploy", "{'name': 'fresh'}").status()).isEqualTo(409);
+        assertThat(anyServer()
+                        .post("undeploy", "{'name': 'fresh', 'force': true}")
+                        .field("dropped"))
+                .isEqualTo("3");
+        for (int i = 0; i < 3; i++) {
+            assertThat(put("fresh/in", 4, "0").status()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void traceStreamsStepsAsLines() throws Exception {
+        deployFifo("seen");
+        assertThat(anyServer().post("trace", "{'connector': 'unseen'}").status())
+                .isEqualTo(404);
+        try (Socket socket = anyServer().write(Http.rawPost("trace", "{'connector': 'seen'}"))) {
+            var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+            assertThat(lines.readLine()).isEqualTo("HTTP/1.1 200 OK");
+            String step = put("seen/in", 1, "7").field("step");
+            assertThat(lines.lines()
+                            .filter(line -> line.startsWith("{"))
+                            .findFirst()
+                            .orElseThrow())
+                    .contains("\"step\":\"" + step + "\"");
+        }
+    }
+
+    @Test
+    void metricsAreNamedForTheProductAndNeverForAClient() {
+        deployFifo("counted");
+        put("counted/in", 1, "0");
+        String metrics = new Http(cluster.http(cluster.leaderOf("counted", "in")))
+                .get("/metrics")
+                .body();
+        assertThat(metrics.lines().filter(line -> !line.startsWith("#")))
+                .allMatch(line -> line.startsWith("tidelock_"));
+        assertThat(metrics)
+                .containsPattern("tidelock_operations_total\\{operation=\"put\",outcome=\"completed\"} [1-9]")
+                .containsPattern("tidelock_wait_seconds_count\\{operation=\"put\"} [1-9]")
+                .contains("tidelock_steps_total")
+                .doesNotContain("crane-7");
+    }
+
+    @Test
+    void aWaitingTakeOutlivesItsLeader() throws Exception {
+        deploySync("moved");
+        int leader = cluster.leaderOf("moved", "out");
+        Http survivor = new Http(cluster.http((leader + 1) % 3));
+        CompletableFuture<Answer> take = survivor.postLater("take", request("moved/out", "'seq': 1"));
+        awaitWaitingTakes("moved", 1);
+        cluster.stop(leader);
+        try {
+            assertThat(survivor.post("put", request("moved/in", "'seq': 1, 'value': 5"))
+                            .status())
+                    .isEqualTo(200);
+            assertThat(take.join().field("value")).isEqualTo("5");
+        } finally {
+            cluster.restart(leader);
+            cluster.awaitReady();
+        }
+    }
+
+    private void awaitWaitingTakes(String connector, int count) throws InterruptedException {
+        while (cluster.admin().describe(new Describe(connector)).ends().stream()
+                .noneMatch(end -> end.name().equals("out") && end.waiting() == count)) {
+            Thread.sleep(10);
+        }
+    }
+
+    private void deploySync(String name) {
+        cluster.deploy(name, "import reo.sync; " + name + "(in, out) { sync(in, out) }");
+    }
+
+    private void deployFifo(String name) {
+        cluster.deploy(name, "import reo.fifo; " + name + "(in, out) { fifo<8>(in, out) }");
+    }
+
+    private Answer put(String port, long seq, String value) {
+        return post("put", port, "'seq': " + seq + ", 'value': " + value);
+    }
+
+    private Answer take(String port, long seq) {
+        return post("take", port, "'seq': " + seq);
+    }
+
+    private Answer post(String method, String port, String fields) {
+        return anyServer().post(method, request(port, fields));
+    }
+
+    private static String request(String port, String fields) {
+        return "{'port': '" + port + "', 'client': 'crane-7', " + fields + "}";
+    }
+
+    private Http anyServer() {
+        return new Http(cluster.http(turn++ % 3));
+    }
+}
