@@ -21,6 +21,14 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Follower follower) im
     }
 
     @Override
+    public List<String> connectors() {
+        Catalog catalog = view.get();
+        return catalog.deployments().rows().keySet().stream()
+                .filter(name -> catalog.deployed(name) != null)
+                .toList();
+    }
+
+    @Override
     public List<String> ports(String connector) {
         return List.copyOf(places(connector).keySet());
     }
@@ -51,7 +59,7 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Follower follower) im
     }
 
     @Override
-    public CompletableFuture<Void> refresh() {
+    public CompletableFuture<Boolean> refresh() {
         return follower.refresh();
     }
 }

@@ -11,6 +11,9 @@ public interface Directory {
     @Nullable
     Route port(String connector, String port);
 
+    /** The names of the deployed connectors. */
+    List<String> connectors();
+
     /** The names of a connector's ports; empty if it is not deployed. */
     List<String> ports(String connector);
 
@@ -24,8 +27,11 @@ public interface Directory {
     /** Says that {@link #leader} was wrong or silent, so that the shard's copies are asked who leads. */
     void doubt(int shard);
 
-    /** Catches up with the catalog. Completes within a second even if the catalog is down, and never fails. */
-    CompletableFuture<Void> refresh();
+    /**
+     * Catches up with the catalog. Completes within a second even if the catalog is down, and never fails. The result
+     * is whether the catalog's leader answered: if not, a port that is missing here may well exist.
+     */
+    CompletableFuture<Boolean> refresh();
 
     /**
      * Where a port runs. While its connector is being changed, the shard answers {@code NO_SUCH_PORT}: a client

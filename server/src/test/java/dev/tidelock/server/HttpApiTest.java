@@ -200,6 +200,19 @@ class HttpApiTest {
         }
     }
 
+    @Test
+    void aServerThatCannotReachTheCatalogDoesNotDenyAPortThatItMissed() {
+        try (var own = ThrowawayCluster.start(3)) {
+            own.stop(2);
+            own.deploy("missed", "import reo.sync; missed(in, out) { sync(in, out) }");
+            own.stop(0);
+            own.stop(1);
+            own.restart(2);
+            Answer answer = new Http(own.http(2)).post("take", request("missed/out", "'seq': 1, 'timeoutMs': 0"));
+            assertThat(answer.field("outcome")).isEqualTo("unknown");
+        }
+    }
+
     private void awaitWaitingTakes(String connector, int count) throws InterruptedException {
         while (cluster.admin().describe(new Describe(connector)).ends().stream()
                 .noneMatch(end -> end.name().equals("out") && end.waiting() == count)) {

@@ -114,6 +114,11 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
+    public List<String> connectors() {
+        return List.of("orders");
+    }
+
+    @Override
     public List<String> ports(String connector) {
         return connector.equals("orders") ? List.copyOf(known.keySet()) : List.of();
     }
@@ -133,11 +138,11 @@ final class StubMember implements Member, Directory {
     public void doubt(int id) {}
 
     @Override
-    public CompletableFuture<Void> refresh() {
+    public CompletableFuture<Boolean> refresh() {
         if (catalogAnswers) {
             known.putAll(catalog);
             known.keySet().retainAll(catalog.keySet());
         }
-        return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(catalogAnswers);
     }
 }

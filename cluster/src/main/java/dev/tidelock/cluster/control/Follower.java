@@ -53,7 +53,7 @@ public final class Follower {
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
 
     // Guarded by this. A refresh must begin after it was asked for, so callers share the next one, not the running one.
-    private @Nullable CompletableFuture<Void> nextRefresh;
+    private @Nullable CompletableFuture<Boolean> nextRefresh;
     private boolean refreshing;
 
     public Follower(
@@ -177,11 +177,11 @@ public final class Follower {
     }
 
     /** See {@link dev.tidelock.cluster.Directory#refresh}. */
-    public synchronized CompletableFuture<Void> refresh() {
-        CompletableFuture<Void> shared = nextRefresh;
+    public synchronized CompletableFuture<Boolean> refresh() {
+        CompletableFuture<Boolean> shared = nextRefresh;
         if (shared == null) {
-            shared = new CompletableFuture<Void>()
-                    .completeOnTimeout(null, REFRESH_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            shared = new CompletableFuture<Boolean>()
+                    .completeOnTimeout(false, REFRESH_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
             nextRefresh = shared;
         }
         if (!refreshing) {
@@ -192,19 +192,30 @@ public final class Follower {
     }
 
     private void refreshWhileAsked() {
-        for (CompletableFuture<Void> asked; (asked = takeRefresh()) != null; asked.complete(null)) {
-            String leader = leaders.leader(Shard.CATALOG);
-            // A former leader answers too, so one whose claim is not recent is not asked alone.
-            if (leader == null
-                    || !leaders.confirmedWithin(Shard.CATALOG, Duration.ofMillis(500))
-                    || fetchFrom(List.of(leader), REFRESH_TIMEOUT).isEmpty()) {
-                fetchFrom(view.get().copies(Shard.CATALOG), REFRESH_TIMEOUT);
-            }
+        for (CompletableFuture<Boolean> asked; (asked = takeRefresh()) != null; ) {
+            asked.complete(fetchLatest());
         }
     }
 
-    private synchronized @Nullable CompletableFuture<Void> takeRefresh() {
-        CompletableFuture<Void> asked = nextRefresh;
+    /** Returns whether the catalog's leader answered. */
+    private boolean fetchLatest() {
+        String leader = recentLeader();
+        if (leader != null && !fetchFrom(List.of(leader), REFRESH_TIMEOUT).isEmpty()) {
+            return true;
+        }
+        Set<String> answered = fetchFrom(view.get().copies(Shard.CATALOG), REFRESH_TIMEOUT);
+        leader = recentLeader();
+        return leader != null && answered.contains(leader);
+    }
+
+    /** A former leader answers too, so one whose claim is not recent does not count. */
+    private @Nullable String recentLeader() {
+        String leader = leaders.leader(Shard.CATALOG);
+        return leaders.confirmedWithin(Shard.CATALOG, Duration.ofMillis(500)) ? leader : null;
+    }
+
+    private synchronized @Nullable CompletableFuture<Boolean> takeRefresh() {
+        CompletableFuture<Boolean> asked = nextRefresh;
         nextRefresh = null;
         refreshing = asked != null;
         return asked;

@@ -37,12 +37,12 @@ public final class Ports {
     }
 
     CompletableFuture<Route> locateAfresh(PortClient client) {
-        return directory.refresh().thenApply(_ -> {
+        return directory.refresh().thenApply(caughtUp -> {
             Route route = directory.port(client.connector(), client.port());
             if (route != null) {
                 return permitted(client, route);
             }
-            if (!member.health().ready()) {
+            if (!caughtUp) {
                 throw Failure.UNAVAILABLE.because(
                         "this server does not know the port '" + client.address() + "', and cannot reach the catalog");
             }
@@ -113,7 +113,10 @@ public final class Ports {
     private String describeMissing(PortClient client) {
         List<String> ports = directory.ports(client.connector());
         if (ports.isEmpty()) {
-            return "no connector named '" + client.connector() + "' is deployed";
+            return "no connector named '" + client.connector() + "' is deployed"
+                    + NearName.hint(
+                            client.connector(),
+                            directory.connectors().stream().filter(name -> client.maySee(name + "/" + client.port())));
         }
         return "the connector '" + client.connector() + "' has no port named '" + client.port() + "'"
                 + NearName.hint(
