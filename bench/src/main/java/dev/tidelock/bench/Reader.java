@@ -36,6 +36,7 @@ final class Reader {
     private long cancelledBelow;
 
     private long completedInBurst;
+    private long lastIdentity = Long.MIN_VALUE;
     private boolean active = true;
     private boolean draining;
     private volatile long lastNewItemNanos;
@@ -136,7 +137,7 @@ final class Reader {
             scratch = new byte[bytes.size()];
         }
         bytes.copyTo(scratch, 0);
-        long previousId = id.checkedId;
+
         int idAt = ItemId.find(scratch, bytes.size());
         boolean intact = idAt >= 0
                 && id.read(scratch, idAt, bytes.size())
@@ -151,7 +152,9 @@ final class Reader {
             steps.add(outcome.step());
         }
         // A variable or a spout gives for ever, so only an item that differs from the last shows that more may come.
-        boolean isNew = id.checkedId != previousId || tally.takes + tally.takesAfterStop <= 1;
+        long identity = ours ? id.checkedId : ~Integer.toUnsignedLong(bytes.hashCode());
+        boolean isNew = identity != lastIdentity;
+        lastIdentity = identity;
         if (isNew && nowNanos >= timeline.stopAt) {
             lastNewItemNanos = nowNanos;
         }

@@ -145,8 +145,11 @@ final class WorkloadFile {
                         .map(Pattern::quote)
                         .collect(Collectors.joining(".*")))
                 .asMatchPredicate();
+        Stream<Port> candidates = operation == Operation.TAKE && pattern.text().endsWith("/" + Connector.DEAD_LETTER)
+                ? deployments.keySet().stream().map(name -> new Port(name, Connector.DEAD_LETTER))
+                : ports(operation);
         List<Port> ports =
-                ports(operation).filter(port -> matches.test(port.toString())).toList();
+                candidates.filter(port -> matches.test(port.toString())).toList();
         if (!ports.isEmpty()) {
             return ports;
         }

@@ -41,6 +41,7 @@ final class Link {
         void onFailed(TidelockException error);
     }
 
+    private static final int BRIEF_TICKS = Loop.ticks(50);
     private static final int PING_TICKS = Loop.ticks(200);
     private static final int SUSPECT_TICKS = Loop.ticks(400);
     /** By then the socket itself is the likely trouble, since no other server has taken over. */
@@ -100,7 +101,11 @@ final class Link {
         Stream stream = current;
         if (stream != null && (expectsAnswers || stream.quietTicks >= PING_TICKS)) {
             stream.quietTicks++;
-            if (stream.quietTicks == PING_TICKS) {
+            if (stream.quietTicks == BRIEF_TICKS && servers.isTroubled(stream.address)) {
+                // Another session of this connection has already sat out the wait.
+                send(PING);
+                stream.quietTicks = SUSPECT_TICKS;
+            } else if (stream.quietTicks == PING_TICKS) {
                 send(PING);
             } else if (stream.quietTicks == SUSPECT_TICKS) {
                 servers.silent(stream.address);

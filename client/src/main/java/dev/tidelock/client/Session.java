@@ -10,8 +10,6 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,12 +26,6 @@ final class Session implements Link.Listener {
     private static final int EXPIRY_TICKS = Loop.ticks(100);
     private static final int CLOSE_TICKS = Loop.ticks(5_000);
     private static final int MAX_BACK_OFF_TICKS = Loop.ticks(200);
-    /** Beyond these, {@code done} goes at once, to keep well within what the cluster keeps for a client. */
-    private static final long EAGER_DONE_OPERATIONS = 8_192;
-
-    private static final long EAGER_DONE_BYTES = 4 << 20;
-
-    private record DoneWaiter(long seq, CompletableFuture<Void> saved) {}
 
     final String port;
     final SessionOptions options;
@@ -50,14 +42,12 @@ final class Session implements Link.Listener {
     private final Runnable flusher = this::flush;
     private final CompletableFuture<Session> opened = new CompletableFuture<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
-    private final List<DoneWaiter> doneWaiters = new ArrayList<>();
+    private final Done done = new Done(this::released);
 
     private Opened atOpen = Opened.getDefaultInstance();
     private @Nullable TidelockException failure;
     private long firstSeq;
-    private long doneSent;
-    private long doneSaved;
-    private long bytesSinceDone;
+    private int blockedCallers;
     private long unsentBytes;
     private long ticks;
     private long closingSinceTick = -1;
@@ -142,12 +132,9 @@ final class Session implements Link.Listener {
         if (!window.holds(seq) || !slot.settled || slot.early != null) {
             throw new IllegalArgumentException("take " + seq + " on " + port + " has not been answered");
         }
-        boolean wasFull = window.room() == 0;
         window.release(slot);
-        if (wasFull || !loop.inEventLoop()) {
-            notifyAll();
-        }
-        if (isClosing() || bytesSinceDone >= EAGER_DONE_BYTES || done() - doneSent >= EAGER_DONE_OPERATIONS) {
+        wakeCallers();
+        if (isClosing() || done.isUrgent()) {
             flushIn(0);
         }
     }
@@ -170,23 +157,16 @@ final class Session implements Link.Listener {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
-        CompletableFuture<Void> saved = new CompletableFuture<>();
-        if (done() <= doneSaved) {
-            saved.complete(null);
-        } else {
-            doneWaiters.add(new DoneWaiter(done(), saved));
-            doneSent = 0;
-            flushIn(0);
-        }
-        return saved;
+        flushIn(0);
+        return done.whenSaved();
     }
 
     synchronized CompletableFuture<Void> close() {
         if (!isClosing() && failure == null) {
             closingSinceTick = ticks;
-            doneSent = 0;
+            done.sendAgain();
             cancel();
-            notifyAll();
+            wakeCallers();
         }
         return ended;
     }
@@ -208,7 +188,7 @@ final class Session implements Link.Listener {
             for (long seq = window.first(); seq < window.next(); seq++) {
                 window.sendAgain(seq);
             }
-            doneSent = 0;
+            done.sendAgain();
             backOffUntilTick = 0;
             cancelWanted = false;
             forgetSent = false;
@@ -247,7 +227,7 @@ final class Session implements Link.Listener {
             pacer.answered(nowNanos - window.slot(window.first()).submittedNanos);
         }
         for (Completed run : response.getCompletedList()) {
-            bytesSinceDone += answers.completed(run);
+            done.took(answers.completed(run));
             backOffTicks = 0;
         }
         for (NotCompleted answer : response.getNotCompletedList()) {
@@ -256,15 +236,11 @@ final class Session implements Link.Listener {
                 backOffUntilTick = ticks + backOffTicks;
             }
         }
-        if (response.getDoneSaved() > doneSaved) {
-            doneSaved = response.getDoneSaved();
-            doneWaiters.removeIf(
-                    waiter -> waiter.seq() <= doneSaved && waiter.saved().complete(null));
-        }
+        done.saved(response.getDoneSaved());
         if (isClosing()) {
             flushIn(0);
         }
-        notifyAll();
+        wakeCallers();
     }
 
     private void tick() {
@@ -282,10 +258,10 @@ final class Session implements Link.Listener {
             if (hasTimeouts && ticks % EXPIRY_TICKS == 0) {
                 hasTimeouts = answers.expire(System.nanoTime(), link.trouble());
             }
-            if (ticks == backOffUntilTick || (ticks % LAZY_DONE_TICKS == 0 && done() > doneSent)) {
+            if (ticks == backOffUntilTick || (ticks % LAZY_DONE_TICKS == 0 && done.isUnsent())) {
                 flushIn(0);
             }
-            expectsAnswers = window.unsettled() > 0 || isClosing() || !doneWaiters.isEmpty();
+            expectsAnswers = window.unsettled() > 0 || isClosing() || done.isAwaited();
         }
         answers.deliver();
         if (trouble != null) {
@@ -318,22 +294,16 @@ final class Session implements Link.Listener {
         flushSoon = false;
         flushLater = false;
         boolean sendOperations = window.unsent() > 0 && ticks >= backOffUntilTick;
-        boolean forget = isClosing() && mayForget() && !forgetSent;
-        if (!(sendOperations || cancelWanted || forget || done() > doneSent) || !link.isWritable()) {
+        boolean forget = isClosing() && mayForget();
+        if (forgetSent || !(sendOperations || cancelWanted || forget || done.isUnsent()) || !link.isWritable()) {
             return null;
         }
         Request.Builder request = Request.newBuilder();
         if (forget) {
             forgetSent = true;
-            cancelWanted = false;
-            doneSent = done();
             return request.setForget(true).build();
         }
-        if (done() > doneSent) {
-            doneSent = done();
-            bytesSinceDone = 0;
-            request.setDone(doneSent).setPing(isClosing() || !doneWaiters.isEmpty());
-        }
+        done.addTo(request, isClosing());
         if (cancelWanted) {
             // A request's cancel follows its operations, and those that came after the call must not be caught by it.
             cancelWanted = false;
@@ -347,8 +317,7 @@ final class Session implements Link.Listener {
         return request.build();
     }
 
-    /** The highest {@code seq} whose outcome nobody needs any more, or 0. */
-    private long done() {
+    private long released() {
         return options.shared() || window.first() <= firstSeq ? 0 : window.first() - 1;
     }
 
@@ -358,7 +327,7 @@ final class Session implements Link.Listener {
     }
 
     private synchronized boolean hasClosed() {
-        return isClosing() && (firstSeq == 0 || (window.unsettled() == 0 && !mayForget() && done() <= doneSaved));
+        return isClosing() && (firstSeq == 0 || (window.unsettled() == 0 && !mayForget() && done.isSaved()));
     }
 
     private boolean isClosing() {
@@ -376,10 +345,13 @@ final class Session implements Link.Listener {
                         Code.TOO_MANY,
                         "not sent: too many operations on " + port + " are unanswered or unacknowledged");
             }
+            blockedCallers++;
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
             } catch (InterruptedException e) {
                 throw Futures.interrupted();
+            } finally {
+                blockedCallers--;
             }
         }
         if (failure != null) {
@@ -387,6 +359,12 @@ final class Session implements Link.Listener {
         }
         if (isClosing()) {
             throw closed();
+        }
+    }
+
+    private void wakeCallers() {
+        if (blockedCallers > 0) {
+            notifyAll();
         }
     }
 
@@ -401,8 +379,8 @@ final class Session implements Link.Listener {
             }
             failure = error;
             answers.failAll(error);
-            doneWaiters.forEach(waiter -> waiter.saved().completeExceptionally(error));
-            notifyAll();
+            done.fail(error);
+            wakeCallers();
         }
         link.stop();
         servers.loop().removeTicker(ticker);
