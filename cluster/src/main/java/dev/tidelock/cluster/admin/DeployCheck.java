@@ -18,6 +18,8 @@ final class DeployCheck {
     private static final int NAME_LENGTH = 128;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0," + (NAME_LENGTH - 1) + "}");
 
+    private final DeadlockCheck deadlocks = new DeadlockCheck();
+
     Controller.Checked check(Deploy request) {
         requireName(request.name());
         if (request.connector() == null || request.placement().stream().anyMatch(Objects::isNull)) {
@@ -29,6 +31,9 @@ final class DeployCheck {
             throw bad(String.valueOf(e.getMessage()));
         }
         String meaning = digest(withoutOrigins(request.connector()));
+        if (!request.force()) {
+            deadlocks.require(request.name(), request.connector(), meaning);
+        }
         return new Controller.Checked(request, digest(List.of(meaning, request.placement())));
     }
 

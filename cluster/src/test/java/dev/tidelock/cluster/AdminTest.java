@@ -1,0 +1,173 @@
+package dev.tidelock.cluster;
+
+import static dev.tidelock.cluster.TestCluster.at;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Why;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminTest {
+    @SuppressWarnings("NullAway.Init")
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) {
+        cluster = TestCluster.start(directory, "a1", "b1", "c1");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void whyFollowsAFullBufferToTheReaderThatIsMissing() {
+        cluster.deploy(
+                "full",
+                "main(in, out) { sync(in, mid) fifo1(mid, out) }",
+                at("in", "a"),
+                at("mid", "b"),
+                at("out", "c"));
+        new TestClient(cluster, "full", "in").put(1);
+
+        Why.Reply why = TestCluster.await(
+                () -> cluster.admin().why(new Why("full/in")),
+                reply -> reply.causes().size() == 2);
+
+        assertThat(why.causes())
+                .extracting(Why.Cause::kind, Why.Cause::name, Why.Cause::server)
+                .containsExactly(tuple("buffer-full", "mid->out", "b1"), tuple("no-take", "out", "c1"));
+        assertThatThrownBy(() -> cluster.admin().why(new Why("full/nope"))).hasMessageContaining("no port 'nope'");
+    }
+
+    @Test
+    void whyAndInspectNameServersThatDoNotAnswer(@TempDir Path directory) {
+        try (TestCluster broken = TestCluster.start(directory, "a1", "b1", "c1")) {
+            broken.deploy("cut", "main(in, out) { sync(in, out) }", at("in", "b"), at("out", "c"));
+            broken.crash("b1", "c1");
+
+            assertThat(broken.admin().why(new Why("cut/in")).causes())
+                    .extracting(Why.Cause::kind, Why.Cause::server)
+                    .containsExactly(tuple("unreachable", "b1"));
+            assertThat(broken.admin().inspect(new Inspect("cut", 0)).unreachable())
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void inspectListsItemsDeadLettersAndClients() {
+        cluster.deploy("looks", "main(in, out) { fifo<8>(in, x) transformer<\"value.teu\">(x, out) }");
+        TestClient in = new TestClient(cluster, "looks", "in");
+        List.of("{\"no\":1}", "{\"teu\":2}", "{\"teu\":3}", "{\"teu\":4}", "{\"teu\":5}")
+                .forEach(in::put);
+        assertThat(new TestClient(cluster, "looks", "out").take()).isEqualTo("2");
+
+        Inspect.Reply reply = cluster.admin().inspect(new Inspect("looks", 2));
+
+        assertThat(reply.buffers()).singleElement().satisfies(buffer -> {
+            assertThat(buffer.fill()).isEqualTo(3);
+            assertThat(buffer.items()).extracting(Inspect.Item::value).containsExactly("{\"teu\":3}", "{\"teu\":4}");
+        });
+        assertThat(reply.deadLetters().items()).containsExactly(new Inspect.Item("{\"no\":1}"));
+        assertThat(reply.ports())
+                .filteredOn(port -> port.name().equals("in"))
+                .flatExtracting(Inspect.PortClients::clients)
+                .extracting(Inspect.Client::client, Inspect.Client::done, Inspect.Client::nextSeq)
+                .containsExactly(tuple("tester", 0L, 6L));
+    }
+
+    @Test
+    void describeAndTraceShowWhereAndWhatFlows() {
+        cluster.deploy("seen", Traffic.CONNECTOR, at("in", "a"), at("mid", "b"), at("out", "c"));
+        Queue<Trace.Step> steps = new ConcurrentLinkedQueue<>();
+        Runnable stop = cluster.admin().trace(new Trace("seen"), steps::add);
+
+        new TestClient(cluster, "seen", "in").put("\"box\"");
+
+        TestCluster.await(steps::size, count -> count > 0);
+        stop.run();
+        assertThat(steps.remove()).satisfies(step -> {
+            assertThat(step.negotiated()).isTrue();
+            assertThat(step.uses()).contains(new Trace.Use("put", "in", "\"box\""));
+        });
+        Describe.Reply picture = cluster.admin().describe(new Describe("seen"));
+        assertThat(picture.nodes())
+                .extracting(Describe.Node::name, Describe.Node::server)
+                .containsExactlyInAnyOrder(tuple("in", "a1"), tuple("mid", "b1"), tuple("out", "c1"));
+        assertThat(picture.ends())
+                .filteredOn(end -> end.kind().equals("put"))
+                .extracting(end -> picture.connector().nodes().get(end.node()), Describe.Flow::flowed)
+                .containsExactly(tuple("in", 1L));
+    }
+
+    @Test
+    void aTaskThatThrowsEndsTheTermAndAnotherCopyTakesOver(@TempDir Path directory) {
+        try (TestCluster own = TestCluster.start(directory, "a1", "b1", "c1");
+                Traffic traffic = Traffic.acrossSites(own)) {
+            Member member = own.member("a1");
+            Leadership term = Objects.requireNonNull(
+                    member.leadership(own.shardOf("flow", "in").id()));
+            CompletableFuture<Void> ended = new CompletableFuture<>();
+            term.onEnd(() -> ended.complete(null));
+
+            term.submit(0, _ -> {
+                throw new IllegalStateException("planted by the test");
+            });
+
+            assertThat(ended).succeedsWithin(TestCluster.PATIENCE);
+            assertThat(term.submit(0, _ -> {})).isFalse();
+            traffic.awaitProgress();
+            assertThat(member.readings())
+                    .filteredOn(reading -> reading.name().equals("engine_failures"))
+                    .extracting(Reading::value)
+                    .containsExactly(1.0);
+        }
+    }
+
+    @Test
+    void aShardThatIsBehindSaysSoUntilItCatchesUp() {
+        Leadership term = Objects.requireNonNull(cluster.member("a1").leadership(1));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        CompletableFuture<Void> room = new CompletableFuture<>();
+
+        term.submit(32 << 20, _ -> release.join());
+        term.whenRoom(() -> room.complete(null));
+
+        assertThat(term.full()).isTrue();
+        assertThat(room).isNotDone();
+        release.complete(null);
+        assertThat(room).succeedsWithin(TestCluster.PATIENCE);
+    }
+
+    @Test
+    void cancellingACallCancelsItsHandler() {
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        CompletableFuture<ByteString> handling = new CompletableFuture<>();
+        Service.Handler handler = (_, _) -> {
+            arrived.complete(null);
+            return handling;
+        };
+        cluster.member("b1").service("slow", handler);
+        var call = cluster.member("a1").service("slow", handler).call("b1", ByteString.EMPTY, TestCluster.PATIENCE);
+        arrived.join();
+
+        call.cancel(false);
+
+        assertThat(TestCluster.await(() -> handling, CompletableFuture::isDone)).isCancelled();
+    }
+}

@@ -1,0 +1,195 @@
+package dev.tidelock.cluster;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.replication.ReplicationOptions;
+import dev.tidelock.treo.Treo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Members in this process, on real sockets and disks. A server's site is the first letter of its id. */
+final class TestCluster implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration NEVER = Duration.ofHours(1);
+
+    private final Path directory;
+    private final MemberConfig.Timing timing;
+    private final int expected;
+    private final List<String> founders;
+    private final Map<String, Integer> ports = new LinkedHashMap<>();
+    private final Map<String, RunningMember> running = new ConcurrentSkipListMap<>();
+
+    /** Starts nothing yet. The first three servers are the founders. */
+    TestCluster(Path directory, Duration replaceAfter, String... servers) {
+        this.directory = directory;
+        // Small snapshots, so that a new copy is made from one.
+        timing = new MemberConfig.Timing(
+                replaceAfter,
+                Duration.ofMillis(500),
+                new ReplicationOptions(ReplicationOptions.DEFAULT.electionTimeout(), 16 << 10, 64L << 20));
+        expected = servers.length;
+        founders = List.of(servers).stream().limit(3).map(this::peer).toList();
+    }
+
+    /** Returns once the cluster is whole. */
+    static TestCluster start(Path directory, String... servers) {
+        return start(directory, NEVER, servers);
+    }
+
+    static TestCluster start(Path directory, Duration replaceAfter, String... servers) {
+        TestCluster cluster = new TestCluster(directory, replaceAfter, servers);
+        cluster.start(servers);
+        cluster.awaitWhole();
+        return cluster;
+    }
+
+    void start(String... servers) {
+        for (String id : servers) {
+            try {
+                running.put(id, RunningMember.start(config(id, folder(id))));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    MemberConfig config(String id, Path folder) {
+        Server self = new Server(id, id.substring(0, 1), "machine-" + id, "grpc-" + id, "http-" + id, peer(id));
+        var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), Objects.requireNonNull(ports.get(id)));
+        return new MemberConfig(self, folder, listen, founders, expected, null, null, timing);
+    }
+
+    void crash(String... servers) {
+        for (String id : servers) {
+            Objects.requireNonNull(running.remove(id)).halt();
+        }
+    }
+
+    void stop(String id) {
+        Objects.requireNonNull(running.remove(id)).close();
+    }
+
+    void wipe(String id) throws IOException {
+        MoreFiles.deleteRecursively(folder(id), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    Path folder(String id) {
+        return directory.resolve(id);
+    }
+
+    Member member(String id) {
+        return Objects.requireNonNull(running.get(id));
+    }
+
+    Collection<Member> members() {
+        return new ArrayList<>(running.values());
+    }
+
+    ClusterAdmin admin() {
+        return members().iterator().next().admin();
+    }
+
+    Status.Reply status() {
+        return admin().status(new Status(null));
+    }
+
+    /** The shard that runs a port. */
+    Status.ShardStatus shardOf(String connector, String port) {
+        Directory directory = members().iterator().next().directory();
+        int shard = await(() -> Optional.ofNullable(directory.port(connector, port)), Optional::isPresent)
+                .orElseThrow()
+                .shard();
+        return status().shards().stream()
+                .filter(status -> status.id() == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Deploys a component named {@code main}, which may use the library without importing it. */
+    Deploy.Reply deploy(String name, String treo, PlacementRule... rules) {
+        return admin().deploy(request(name, treo, true, rules));
+    }
+
+    static Deploy request(String name, String treo, boolean confirm, PlacementRule... rules) {
+        String imports = "import reo.sync; import reo.fifo; import reo.fifo1; import reo.fifofull;"
+                + " import reo.syncdrain; import reo.sequencer; import reo.transformer;\n";
+        return new Deploy(name, Treo.compileText("main", imports + treo, Map.of()), List.of(rules), false, confirm);
+    }
+
+    static PlacementRule at(String nodes, String site) {
+        return new PlacementRule(nodes, site, null, false);
+    }
+
+    /** Waits until every running server is in, and every shard has all its copies. */
+    Status.Reply awaitWhole() {
+        return awaitStatus(status -> status.underReplicated() == 0
+                && status.unavailable() == 0
+                && status.servers().stream().filter(Status.ServerStatus::up).count() == running.size());
+    }
+
+    Status.Reply awaitStatus(Predicate<Status.Reply> wanted) {
+        return await(this::status, wanted);
+    }
+
+    static <T> T await(Supplier<T> probe, Predicate<T> wanted) {
+        Object last = "nothing";
+        for (Deadline deadline = Deadline.after(PATIENCE); !deadline.passed(); Waiting.sleep(Duration.ofMillis(20))) {
+            try {
+                T found = probe.get();
+                if (wanted.test(found)) {
+                    return found;
+                }
+                last = found;
+            } catch (ClusterException e) {
+                last = e;
+            }
+        }
+        return fail("gave up waiting; the last seen was " + last);
+    }
+
+    private String peer(String id) {
+        return "127.0.0.1:" + ports.computeIfAbsent(id, _ -> freePort());
+    }
+
+    /** Below the range from which the system picks, so that no connection takes the port while its server is down. */
+    private int freePort() {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(22_500, 23_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                if (!ports.containsValue(port)) {
+                    return socket.getLocalPort();
+                }
+            } catch (IOException e) {
+                // Taken; try another.
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        crash(running.keySet().toArray(String[]::new));
+    }
+}

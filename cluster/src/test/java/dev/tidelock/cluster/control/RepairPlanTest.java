@@ -1,0 +1,140 @@
+package dev.tidelock.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RepairPlanTest {
+    private Catalog catalog = Catalog.EMPTY;
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,1,1",
+        "2,2,1",
+        "3,1,1",
+        "4,4,3",
+        "6,6,3",
+        "9,9,3",
+        "10,10,3",
+        "12,12,2",
+        "41,41,1",
+        "80,80,3",
+        "1000,80,3"
+    })
+    void aNewClusterIsSpreadAsWideAsItCanBeAndNeedsNoMove(int servers, int machines, int sites) {
+        enrol(servers, machines, sites);
+
+        assertThat(catalog.dataShards()).hasSize(servers).allSatisfy(shard -> {
+            assertThat(shard.copies())
+                    .hasSize(Math.min(3, servers))
+                    .doesNotHaveDuplicates()
+                    .startsWith(shard.home());
+            assertThat(distinct(shard, Server::machine)).isEqualTo(Math.min(3, machines));
+            assertThat(distinct(shard, Server::site)).isEqualTo(sites);
+        });
+        assertThat(held().values()).allMatch(copies -> copies <= 4);
+        assertThat(settle()).isZero();
+    }
+
+    @Test
+    void aLostSiteIsCoveredByTheOthersAndUsedAgainWhenItReturns() {
+        enrol(9, 9, 3);
+
+        setState(Enrolment.State.AWAY, "s2", "s5", "s8");
+        settle();
+        assertThat(held()).doesNotContainKeys("s2", "s5", "s8");
+        assertThat(catalog.dataShards()).allMatch(shard -> distinct(shard, Server::site) == 2);
+
+        setState(Enrolment.State.ACTIVE, "s2", "s5", "s8");
+        settle();
+        assertThat(catalog.dataShards())
+                .allMatch(shard -> distinct(shard, Server::site) == 3)
+                .allMatch(shard -> shard.copies().getFirst().equals(shard.home()));
+    }
+
+    @Test
+    void aLostCopyIsNotReplacedOnAMachineThatHasAnother() {
+        enrol(6, 3, 3);
+
+        setState(Enrolment.State.AWAY, "s0", "s3");
+
+        assertThat(settle()).isZero();
+    }
+
+    @Test
+    void aMoveToAServerThatGoesAwayIsRedirectedAndItsCopyKept() {
+        enrol(9, 9, 3);
+        setState(Enrolment.State.AWAY, "s0");
+        edit(edit -> RepairPlan.move(edit, Attendance.EVERYONE));
+        Shard first = catalog.dataShards().getFirst();
+        String newcomer = first.target().getFirst();
+
+        setState(Enrolment.State.AWAY, newcomer);
+        edit(edit -> RepairPlan.move(edit, Attendance.EVERYONE));
+
+        Shard redirected = catalog.dataShards().getFirst();
+        assertThat(redirected.target()).hasSize(3).doesNotContain("s0", newcomer);
+        assertThat(redirected.holders()).contains(newcomer);
+    }
+
+    private void enrol(int servers, int machines, int sites) {
+        edit(edit -> {
+            for (int i = 0; i < servers; i++) {
+                int machine = i % machines;
+                Server server = new Server("s" + i, "site" + machine % sites, "machine" + machine, "", "", "");
+                edit.put(new Enrolment(server, Enrolment.State.ACTIVE));
+            }
+        });
+        edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));
+    }
+
+    private void setState(Enrolment.State state, String... servers) {
+        edit(edit -> List.of(servers)
+                .forEach(id -> edit.put(catalog.requireServer(id).in(state))));
+    }
+
+    /** Carries out moves until none is wanted, and returns how many there were. */
+    private int settle() {
+        for (int moves = 0; ; ) {
+            edit(edit -> RepairPlan.move(edit, Attendance.EVERYONE));
+            List<Shard> moving = catalog.shards().stream().filter(Shard::moving).toList();
+            if (moving.isEmpty()) {
+                return moves;
+            }
+            moves += moving.size();
+            assertThat(moves).as("moves, which must come to an end").isLessThan(1000);
+            edit(edit -> moving.forEach(shard -> edit.put(shard.restingOn(shard.target()))));
+        }
+    }
+
+    private void edit(Consumer<Edit> change) {
+        Edit edit = new Edit(catalog);
+        change.accept(edit);
+        catalog = catalog.merge(edit.entry().delta());
+    }
+
+    private long distinct(Shard shard, Function<Server, String> trait) {
+        return shard.copies().stream()
+                .map(id -> trait.apply(catalog.requireServer(id).server()))
+                .distinct()
+                .count();
+    }
+
+    private Map<String, Long> held() {
+        return catalog.dataShards().stream()
+                .flatMap(shard -> shard.copies().stream())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tidelock.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PacingTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private final Pacing pacing = new Pacing();
+
+    @Test
+    void aQuietShardAddsNoDelay() {
+        long now = run(0, 10, 1);
+
+        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+    }
+
+    @Test
+    void aBusyShardWaitsAndStopsWaitingWhenTheLoadIsGone() {
+        long now = run(0, 2, 100);
+        assertThat(pacing.nextTurnNanos(0) - now).isBetween(MILLISECOND, 3 * MILLISECOND);
+
+        now = run(now, 10, 1);
+        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+    }
+
+    @Test
+    void slowCommitsSpaceOutRecordsOnlyWhileOneIsOutstanding() {
+        long now = run(0, 10, 1);
+        for (int i = 0; i < 50; i++) {
+            pacing.committed(100 * MILLISECOND);
+        }
+
+        assertThat(pacing.nextTurnNanos(1) - now).isEqualTo(3 * MILLISECOND);
+        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+    }
+
+    /** Takes a hundred turns, and returns the time of the last. */
+    private long run(long startNanos, int everyMillis, int inputs) {
+        long now = startNanos;
+        for (int i = 0; i < 100; i++) {
+            now += everyMillis * MILLISECOND;
+            pacing.turned(now, inputs, true);
+        }
+        return now;
+    }
+}
