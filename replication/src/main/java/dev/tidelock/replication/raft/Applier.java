@@ -100,7 +100,7 @@ final class Applier extends StateMachineAdapter {
     public void onLeaderStart(long term) {
         if (term <= lastTermLed) {
             // A handover failed, and the library resumes the term. Its records would not follow on from the last.
-            run.node.follow(term);
+            run.node.follow(term, "the handover failed");
         } else if (run.node.members().current().contains(run.wire.self())) {
             // A leader that is leaving only finishes the change: the gate does not ask former members.
             lastTermLed = term;

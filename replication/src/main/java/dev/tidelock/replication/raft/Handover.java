@@ -72,7 +72,7 @@ record Handover(Run run, Leadership leadership) {
             act.run();
         } finally {
             if (run.node.leads()) {
-                run.node.follow(leadership.term);
+                run.node.follow(leadership.term, "it was handing over");
             }
         }
     }

@@ -40,7 +40,7 @@ public final class JRaftSetup {
             // These pools have no queue, and drop a task when they are at their limit.
             setIfAbsent("jraft." + pool + ".threadpool.size.max", "4096");
         }
-        for (String timer : List.of("vote_timer", "step_down_timer", "snapshot_timer", "scheduler")) {
+        for (String timer : List.of("vote_timer", "snapshot_timer", "scheduler")) {
             setIfAbsent("jraft.timer.global_" + timer + "_workers", "2");
         }
         // Each thread would keep hundreds of send buffers, and the threads come and go.
@@ -64,12 +64,10 @@ public final class JRaftSetup {
             this.sender = sender;
             int timeoutMillis = (int) electionTimeout.toMillis();
             setElectionTimeoutMs(timeoutMillis);
-            setLeaderLeaseTimeRatio(100);
             setCatchupMargin(256);
             setSnapshotIntervalSecs(0);
             setSharedTimerPool(true);
             setSharedVoteTimer(true);
-            setSharedStepDownTimer(true);
             setSharedSnapshotTimer(true);
             // Neither is used: the sender chooses the threads.
             setRpcProcessorThreadPoolSize(1);
@@ -104,22 +102,29 @@ public final class JRaftSetup {
         }
     }
 
-    /** Gives nodes an election timer that never fires, because {@link Elections} decides when to campaign. */
+    /** Silences two of the library's timers: {@link Elections} says when to campaign, and {@link Run} when to resign. */
     @SPI(priority = 1)
     public static final class TimerFactory extends DefaultRaftTimerFactory {
+        private static final Timer NEVER = new Timer() {
+            @Override
+            public @Nullable Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
+                return null;
+            }
+
+            @Override
+            public Set<Timeout> stop() {
+                return Set.of();
+            }
+        };
+
         @Override
         public Timer getElectionTimer(boolean shared, String name) {
-            return new Timer() {
-                @Override
-                public @Nullable Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
-                    return null;
-                }
+            return NEVER;
+        }
 
-                @Override
-                public Set<Timeout> stop() {
-                    return Set.of();
-                }
-            };
+        @Override
+        public Timer getStepDownTimer(boolean shared, String name) {
+            return NEVER;
         }
     }
 

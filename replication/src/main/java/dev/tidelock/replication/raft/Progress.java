@@ -2,10 +2,12 @@ package dev.tidelock.replication.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tidelock.replication.GroupStatus;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
-/** How far each follower has got, from its replies to the leader. For reports and handovers, not for commits. */
+/** How far each follower has got, from its replies to the leader. No commit depends on it. */
 final class Progress {
     private final long freshNanos;
     private final Map<String, Follower> followers = new HashMap<>();
@@ -15,6 +17,7 @@ final class Progress {
         long acknowledgedIndex;
         boolean current;
         long currentAtNanos;
+        long heardAtNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
     }
 
     /** What to remember of a request until its reply comes, without holding on to its records. */
@@ -27,6 +30,25 @@ final class Progress {
     /** A follower counts as caught up for {@code freshNanos} after it has shown that it is. */
     Progress(long freshNanos) {
         this.freshNanos = freshNanos;
+    }
+
+    synchronized void heardFrom(String serverId) {
+        followers.computeIfAbsent(serverId, _ -> new Follower()).heardAtNanos = System.nanoTime();
+    }
+
+    /** How long ago it was last true that a majority, counting this copy, had been heard from since. */
+    synchronized long majoritySilentNanos(String self, Members members) {
+        return Math.max(majoritySilentNanos(self, members.current()), majoritySilentNanos(self, members.outgoing()));
+    }
+
+    private long majoritySilentNanos(String self, List<String> members) {
+        long now = System.nanoTime();
+        return members.stream()
+                .mapToLong(id -> id.equals(self) ? 0 : now - followers.getOrDefault(id, new Follower()).heardAtNanos)
+                .sorted()
+                .skip(members.size() / 2)
+                .findFirst()
+                .orElse(0);
     }
 
     synchronized void replied(String serverId, Sent request, boolean accepted) {

@@ -101,8 +101,8 @@ final class RaftNode extends NodeImpl {
     }
 
     /** Becomes a follower in a term, and saves it. Does nothing if the node is past that term. */
-    void follow(long term) {
-        invoke(STEP_DOWN, this, term, new Status(RaftError.EPERM, "told to step down"));
+    void follow(long term, String reason) {
+        invoke(STEP_DOWN, this, term, new Status(RaftError.EPERM, "%s", reason));
     }
 
     /** Replaces the members in memory. The next leader logs them. */

@@ -40,6 +40,7 @@ final class Run {
     final Receiver receiver;
     private final Plan plan;
     private volatile boolean stopping;
+    private boolean lastChanceGiven;
     private CompletableFuture<Void> campaign = CompletableFuture.completedFuture(null);
 
     /**
@@ -107,7 +108,7 @@ final class Run {
                 return;
             }
         }
-        node.follow(gate.spentTerm());
+        node.follow(gate.spentTerm(), "it has started");
         if (plan.forced() != null) {
             node.overrideMembers(Members.of(plan.members()));
             plan.forced().complete(null);
@@ -124,14 +125,11 @@ final class Run {
     }
 
     /** Does what is due, and returns how long until something else may be. */
-    private long watch() throws InterruptedException {
+    private long watch() {
         if (node.leads()) {
-            if (store.logAdapter.stalledNanos() > STALLED_DISK_TIMEOUTS * timeoutNanos) {
-                LOG.warn("The disk under {} has stalled", groupId);
-                node.follow(node.term());
-            }
-            return timeoutNanos;
+            return watchLeadership();
         }
+        lastChanceGiven = false;
         long waitNanos = elections.nanosUntilCampaign();
         if (waitNanos > 0) {
             return waitNanos;
@@ -144,6 +142,22 @@ final class Run {
         }
         elections.campaigned();
         return elections.nanosUntilCampaign();
+    }
+
+    /**
+     * A leader resigns when it stops hearing replies. The library goes by when the requests were sent, and so resigns
+     * whenever load makes replies late.
+     */
+    private long watchLeadership() {
+        long leftNanos = timeoutNanos * 6 / 5 - progress.majoritySilentNanos(wire.self(), node.members());
+        if (store.logAdapter.stalledNanos() > STALLED_DISK_TIMEOUTS * timeoutNanos) {
+            node.follow(node.term(), "its disk has stalled");
+        } else if (leftNanos <= 0 && lastChanceGiven) {
+            node.follow(node.term(), "no majority answers");
+        }
+        // If it was this process that stood still, the replies are about to come.
+        lastChanceGiven = leftNanos <= 0;
+        return lastChanceGiven ? timeoutNanos * 2 / 5 : leftNanos;
     }
 
     boolean mayCampaign() {

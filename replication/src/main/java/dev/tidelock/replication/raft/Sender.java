@@ -44,25 +44,25 @@ final class Sender {
         Progress.Sent sent = request instanceof AppendEntriesRequest append ? Progress.Sent.of(append) : null;
         boolean preVote = request instanceof RequestVoteRequest vote && vote.getPreVote();
         call(to, request, timeout, options)
+                .thenApply(Wire::decode)
                 .whenCompleteAsync(
-                        (bytes, failure) -> {
-                            Message reply = null;
-                            Throwable problem = failure;
-                            try {
-                                reply = failure == null ? Wire.decode(bytes) : null;
-                            } catch (RuntimeException e) {
-                                problem = e;
-                            }
-                            if (sent != null) {
-                                run.progress.replied(
-                                        to, sent, reply instanceof AppendEntriesResponse append && append.getSuccess());
-                            }
-                            if (preVote && reply instanceof RequestVoteResponse vote && run.elections.givesWay()) {
-                                reply = vote.toBuilder().setGranted(false).build();
-                            }
-                            callback.complete(reply, problem);
-                        },
+                        (reply, failure) -> callback.complete(noted(to, reply, sent, preVote), failure),
                         run.wire.lane(to));
+    }
+
+    /** Learns what a reply, or the lack of one, says about its sender, and gives what the library should see. */
+    private @Nullable Message noted(
+            String from, @Nullable Message reply, Progress.@Nullable Sent sent, boolean preVote) {
+        if (reply instanceof AppendEntriesResponse || reply instanceof RequestVoteResponse) {
+            run.progress.heardFrom(from);
+        }
+        if (sent != null) {
+            run.progress.replied(from, sent, reply instanceof AppendEntriesResponse append && append.getSuccess());
+        }
+        if (preVote && reply instanceof RequestVoteResponse vote && run.elections.givesWay()) {
+            return vote.toBuilder().setGranted(false).build();
+        }
+        return reply;
     }
 
     private CompletableFuture<byte[]> call(String to, Message request, Duration timeout, RaftOptions options) {
@@ -79,6 +79,10 @@ final class Sender {
         }
         if (request instanceof InstallSnapshotRequest install) {
             offeredSnapshots.put(to, install.getMeta());
+        }
+        if (request instanceof AppendEntriesRequest) {
+            // The library would give a heartbeat half an election timeout, and a late reply is still a sign of life.
+            return run.wire.call(to, Wire.CONTROL_CHANNEL, request, Duration.ofNanos(4 * run.timeoutNanos));
         }
         int channel = request instanceof GetFileRequest ? Wire.SNAPSHOT_CHANNEL : Wire.CONTROL_CHANNEL;
         return run.wire.call(to, channel, request, timeout);

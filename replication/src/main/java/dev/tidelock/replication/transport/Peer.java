@@ -146,7 +146,7 @@ final class Peer implements DialledConnection.Listener {
         nextDialNanos = System.nanoTime() + REDIAL_PAUSE_NANOS;
         if (!reportedLost && !loop.isShuttingDown()) {
             reportedLost = true;
-            LOG.info("Cannot reach server {} at {}: {}", id, address(), reason);
+            LOG.info("Cannot reach server {}: {}", id, reason);
         }
         lost(reason);
     }
