@@ -166,7 +166,11 @@ final class Benchmark {
     private void failover(String first, String fault, int times) throws IOException, InterruptedException {
         List<Long> millis = new ArrayList<>();
         for (String leader = first; millis.size() < times; ) {
-            Thread.sleep(3000 + random.nextInt(100));
+            for (Child child : children.values()) {
+                child.commands().println("ready");
+                reports.take();
+            }
+            Thread.sleep(2000 + random.nextInt(100));
             long startNanos = System.nanoTime();
             switch (fault) {
                 case "kill" -> child(leader).process().destroyForcibly();

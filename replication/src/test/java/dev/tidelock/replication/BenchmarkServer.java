@@ -1,6 +1,7 @@
 package dev.tidelock.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -50,6 +51,11 @@ final class BenchmarkServer implements StateMachine {
                 case "load" -> {
                     server.recordBytes = Integer.parseInt(words[2]);
                     server.perSecond = Integer.parseInt(words[1]);
+                }
+                case "ready" -> {
+                    Await.eventually(
+                            () -> assertThat(group.status().waitingFor()).isNull());
+                    System.out.println("ready");
                 }
                 default -> System.out.println("report " + server.report());
             }

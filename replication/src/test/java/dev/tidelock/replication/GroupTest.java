@@ -8,6 +8,7 @@ import dev.tidelock.replication.GroupStatus.Copy;
 import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.TestCluster.Server;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,6 +32,24 @@ class GroupTest extends ClusterTest {
         assertThat(leader.ledger().numbers()).hasSize(2000);
         eventually(() -> assertThat(leader.group().status().copies())
                 .containsExactly(new Copy("a", 0, true), new Copy("b", 0, true), new Copy("c", 0, true)));
+    }
+
+    @Test
+    void anIdleGroupKeepsItsLeaderAndStillNoticesAWipedFollower() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.commit(10);
+        cluster.assertAllAgree();
+        Server leader = cluster.leader();
+        long term = leader.ledger().leadingTerm();
+        Await.throughout(
+                Duration.ofSeconds(2),
+                () -> assertThat(leader.ledger().leadingTerm()).isEqualTo(term));
+        eventually(() -> assertThat(leader.group().status().copies()).allMatch(Copy::caughtUp));
+        String follower = cluster.others(leader.id()).getFirst();
+        cluster.kill(follower);
+        cluster.wipe(follower);
+        cluster.start(follower);
+        cluster.assertAllAgree();
     }
 
     @Test

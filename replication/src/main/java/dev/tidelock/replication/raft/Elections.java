@@ -49,6 +49,15 @@ final class Elections {
         votedUntilNanos = heardNanos;
     }
 
+    /** Hears from a server, if it is the leader already. A copy that has just started has none. */
+    synchronized boolean stillLeads(String serverId) {
+        boolean known = serverId.equals(leader);
+        if (known) {
+            heardFromLeader(serverId);
+        }
+        return known;
+    }
+
     synchronized void lost(String serverId) {
         if (serverId.equals(leader) && !serverId.equals(self)) {
             leader = null;

@@ -29,7 +29,7 @@ public final class JRaftSetup {
      */
     private static final int QUEUE_SIZE = 2048;
 
-    private static final int HEARTBEATS_PER_TIMEOUT = 5;
+    static final int HEARTBEATS_PER_TIMEOUT = 5;
 
     private JRaftSetup() {}
 
@@ -41,7 +41,7 @@ public final class JRaftSetup {
             setIfAbsent("jraft." + pool + ".threadpool.size.max", "4096");
         }
         for (String timer : List.of("vote_timer", "snapshot_timer", "scheduler")) {
-            setIfAbsent("jraft.timer.global_" + timer + "_workers", "2");
+            setIfAbsent("jraft.timer.global_" + timer + "_workers", "1");
         }
         // Each thread would keep hundreds of send buffers, and the threads come and go.
         setIfAbsent("jraft.max_collector_size_per_thread", "0");

@@ -147,6 +147,13 @@ final class RaftGroup implements Group {
         }
     }
 
+    void pulse() {
+        Run run = keeper.run();
+        if (run != null) {
+            run.resting.pulse();
+        }
+    }
+
     void beginClosing() {
         keeper.stop();
     }

@@ -10,6 +10,7 @@ import dev.tidelock.replication.ReplicationOptions;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.Transport;
 import dev.tidelock.replication.storage.Disk;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,6 +20,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -34,9 +38,12 @@ public final class RaftReplication implements Replication {
     private final Path directory;
     private final ReplicationOptions options;
     private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService pulses =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-pulse", true));
     private int groupsStarted;
     private boolean closed;
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Pulses go on until the executor is shut down.
     public RaftReplication(Transport transport, Path directory, ReplicationOptions options) throws IOException {
         this.transport = transport;
         this.directory = directory;
@@ -48,6 +55,9 @@ public final class RaftReplication implements Replication {
             transport.onRequest(channel, this::route);
         }
         transport.onPeerLost(serverId -> groups.values().forEach(group -> group.peerLost(serverId)));
+        long intervalNanos = options.electionTimeout().toNanos() / JRaftSetup.HEARTBEATS_PER_TIMEOUT;
+        pulses.scheduleWithFixedDelay(
+                () -> groups.values().forEach(RaftGroup::pulse), 0, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     private CompletableFuture<byte[]> route(String from, byte[] request) {
@@ -112,5 +122,6 @@ public final class RaftReplication implements Replication {
         }
         groups.values().forEach(RaftGroup::beginClosing);
         groups.values().forEach(RaftGroup::close);
+        pulses.shutdownNow();
     }
 }

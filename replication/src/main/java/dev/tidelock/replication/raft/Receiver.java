@@ -64,6 +64,11 @@ final class Receiver {
         if (Wire.isQuestion(request)) {
             return Workers.call(this::answer);
         }
+        if (Wire.isPulse(request)) {
+            return !run.health.failed() && Wire.pulseTerm(request) == node.term() && run.elections.stillLeads(from)
+                    ? CompletableFuture.completedFuture(new byte[0])
+                    : CompletableFuture.failedFuture(refusal("needs a full heartbeat"));
+        }
         var reply = new Reply();
         run.wire.lane(from).execute(() -> reply.from(() -> handle(from, Wire.decode(request), reply)));
         return reply.bytes;

@@ -37,6 +37,7 @@ final class Run {
     final Snapshots snapshots;
     final Applier applier;
     final Sender sender;
+    final Resting resting;
     final Receiver receiver;
     private final Plan plan;
     private volatile boolean stopping;
@@ -73,6 +74,7 @@ final class Run {
         snapshots = new Snapshots(node, store, health, options.snapshotAfterBytes());
         applier = new Applier(this, machine);
         sender = new Sender(this);
+        resting = new Resting(this);
         receiver = new Receiver(this);
     }
 

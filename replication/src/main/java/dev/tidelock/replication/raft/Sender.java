@@ -43,11 +43,28 @@ final class Sender {
     void send(String to, Message request, Duration timeout, RaftOptions options, InvokeCallback callback) {
         Progress.Sent sent = request instanceof AppendEntriesRequest append ? Progress.Sent.of(append) : null;
         boolean preVote = request instanceof RequestVoteRequest vote && vote.getPreVote();
+        // The library marks a probe, which it must see answered, by giving it empty data.
+        long heartbeatTerm =
+                request instanceof AppendEntriesRequest append && append.getEntriesCount() == 0 && !append.hasData()
+                        ? append.getTerm()
+                        : 0;
+        run.resting.end(to);
         call(to, request, timeout, options)
                 .thenApply(Wire::decode)
                 .whenCompleteAsync(
-                        (reply, failure) -> callback.complete(noted(to, reply, sent, preVote), failure),
+                        (reply, failure) -> {
+                            Message shown = noted(to, reply, sent, preVote);
+                            Runnable deliver = () -> callback.complete(shown, failure);
+                            boolean mayRest = heartbeatTerm > 0 && isAccepted(reply);
+                            if (sent == null || !mayRest || !run.resting.hold(to, heartbeatTerm, sent, deliver)) {
+                                deliver.run();
+                            }
+                        },
                         run.wire.lane(to));
+    }
+
+    private static boolean isAccepted(@Nullable Message reply) {
+        return reply instanceof AppendEntriesResponse append && append.getSuccess();
     }
 
     /** Learns what a reply, or the lack of one, says about its sender, and gives what the library should see. */
@@ -57,7 +74,7 @@ final class Sender {
             run.progress.heardFrom(from);
         }
         if (sent != null) {
-            run.progress.replied(from, sent, reply instanceof AppendEntriesResponse append && append.getSuccess());
+            run.progress.replied(from, sent, isAccepted(reply));
         }
         if (preVote && reply instanceof RequestVoteResponse vote && run.elections.givesWay()) {
             return vote.toBuilder().setGranted(false).build();

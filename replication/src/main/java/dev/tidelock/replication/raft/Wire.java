@@ -12,6 +12,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.replication.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.concurrent.Executor;
 
 /**
  * One group's messages on the transport. A message is the length of the group's id (1 byte), the id, a type (1 byte)
- * and the library's protobuf. Replies have an empty id, and the gate's question has no protobuf.
+ * and the library's protobuf. Replies have an empty id, the gate's question has no protobuf, and a pulse has only a term.
  */
 final class Wire {
     /** Heartbeats, votes and questions, which must not queue behind records. */
@@ -36,7 +37,8 @@ final class Wire {
     static final int RECORD_CHANNELS = 64;
 
     private static final byte QUESTION = -1;
-    private static final Duration QUESTION_TIMEOUT = Duration.ofSeconds(2);
+    private static final byte PULSE = -2;
+    private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(2);
     private static final byte[] NO_GROUP = {0};
 
     /** A type's number is its place here, so add only at the end. */
@@ -82,8 +84,26 @@ final class Wire {
         byte[] question = Arrays.copyOf(prefix, prefix.length + 1);
         question[prefix.length] = QUESTION;
         return transport
-                .request(serverId, CONTROL_CHANNEL, question, QUESTION_TIMEOUT)
+                .request(serverId, CONTROL_CHANNEL, question, CONTROL_TIMEOUT)
                 .thenApply(Answer::decode);
+    }
+
+    /** Succeeds if the server follows this one in the term. */
+    CompletableFuture<byte[]> pulse(String serverId, long term) {
+        ByteBuffer pulse = ByteBuffer.allocate(prefix.length + 1 + Long.BYTES);
+        return transport.request(
+                serverId,
+                CONTROL_CHANNEL,
+                pulse.put(prefix).put(PULSE).putLong(term).array(),
+                CONTROL_TIMEOUT);
+    }
+
+    static boolean isPulse(byte[] message) {
+        return message[1 + message[0]] == PULSE;
+    }
+
+    static long pulseTerm(byte[] pulse) {
+        return ByteBuffer.wrap(pulse).getLong(pulse.length - Long.BYTES);
     }
 
     static String groupId(byte[] message) {
