@@ -29,7 +29,7 @@ import java.util.concurrent.TimeUnit;
  * idle 0 GROUPS
  * </pre>
  *
- * The property {@code flags} replaces the servers' JVM flags.
+ * The property {@code flags} replaces the servers' JVM flags, and {@code bytes} sizes the records during faults.
  */
 final class Benchmark {
     private static final int MEASURED_SECONDS = 8;
@@ -107,7 +107,7 @@ final class Benchmark {
         proxy.name(child.address(), id);
         children.put(id, child);
         children.forEach((peer, running) -> tellAll("peer " + peer + " " + running.address()));
-        tellAll("load 1000 16384");
+        tellAll("load 1000 " + Integer.getInteger("bytes", 16384));
     }
 
     private void tellAll(String command) {

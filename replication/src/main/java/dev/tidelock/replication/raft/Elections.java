@@ -47,6 +47,7 @@ final class Elections {
         heardNanos = System.nanoTime();
         campaignNanos = heardNanos;
         votedUntilNanos = heardNanos;
+        gaveWayNanos = heardNanos - 2 * timeoutNanos;
     }
 
     /** Hears from a server, if it is the leader already. A copy that has just started has none. */

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first failure of a {@link Run}. From then on, nothing more of the run reaches another server, because the
+ * The first failure of a {@link Run}. From then on, the run neither votes nor acknowledges, because the
  * library carries on after some failed writes. An {@link IOException} calls for another run; anything else is a bug.
  */
 final class Health {

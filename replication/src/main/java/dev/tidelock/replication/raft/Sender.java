@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The library's requests on their way out, and their replies on the way back. */
 final class Sender {
-    private static final long WINDOW_BYTES = 32 << 20;
+    private static final long WINDOW_BYTES = 16 << 20;
     private static final int MIN_IN_FLIGHT = 2;
     private static final int MAX_IN_FLIGHT = 128;
 
@@ -83,7 +84,8 @@ final class Sender {
     }
 
     private CompletableFuture<byte[]> call(String to, Message request, Duration timeout, RaftOptions options) {
-        if (run.health.failed()
+        // A leader whose disk has failed may still tell a follower to take over.
+        if ((run.health.failed() && !(request instanceof TimeoutNowRequest))
                 || (request instanceof RequestVoteRequest vote
                         && !run.gate.mayElect(vote.getTerm(), Position.ofCandidate(vote)))) {
             return CompletableFuture.failedFuture(new IOException("this copy may not send that now"));

@@ -1,0 +1,40 @@
+package dev.tidelock.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ElectionsTest {
+    private static Elections following(String self, String leader) {
+        var elections = new Elections(self, Duration.ofHours(1).toNanos(), () -> {});
+        elections.grantedPreVote(leader);
+        elections.voted();
+        elections.heardFromLeader(leader);
+        return elections;
+    }
+
+    @Test
+    void onlyLosingTheLeaderStartsACampaignEarly() {
+        Elections b = following("b", "a");
+        b.lost("c");
+        assertThat(b.wantsLeader()).isFalse();
+        assertThat(b.nanosUntilCampaign()).isPositive();
+        b.lost("a");
+        assertThat(b.wantsLeader()).isTrue();
+        assertThat(b.nanosUntilCampaign()).isNotPositive();
+        assertThat(b.stillLeads("a")).isFalse();
+    }
+
+    @Test
+    void ofTwoThatGrantEachOtherAPreVoteExactlyOneGoesOn() {
+        Elections b = following("b", "a");
+        Elections c = following("c", "a");
+        b.lost("a");
+        c.lost("a");
+        b.grantedPreVote("c");
+        c.grantedPreVote("b");
+        assertThat(b.givesWay()).isFalse();
+        assertThat(c.givesWay()).isTrue();
+    }
+}
