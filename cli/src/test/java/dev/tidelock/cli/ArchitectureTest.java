@@ -28,7 +28,7 @@ class ArchitectureTest {
             Map.entry("replication", List.of()),
             Map.entry("client", List.of()),
             Map.entry("cluster", List.of("model", "automaton", "compiler", "engine", "replication")),
-            Map.entry("server", List.of("model", "compiler", "engine", "replication", "cluster", "client")),
+            Map.entry("server", List.of("model", "treo", "compiler", "engine", "replication", "cluster", "client")),
             Map.entry("verify", List.of("model")),
             Map.entry("bench", List.of("model", "treo", "client", "verify")),
             Map.entry(

@@ -1,9 +1,12 @@
 package dev.tidelock.cli.command;
 
+import dev.tidelock.automaton.Deadlocks;
+import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Connector;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,15 +18,31 @@ import picocli.CommandLine.Mixin;
             "",
             "  tidelock check examples/alternator.treo",
             "  tidelock check examples/hard/funnel.treo --param n=400 --json"
-        })
+        },
+        description = "The exit code is 1 for a proven deadlock.")
 final class CheckCommand implements Callable<Integer> {
+    private static final int PORTS_SHOWN = 20;
+
     @Mixin
     ConnectorSource source;
 
     @Mixin
     Output output;
 
-    record Result(String name, List<Port> ports, int channels, int regions, int fragments) {}
+    /** A way into a deadlock, and what the buffers and cells then hold. */
+    record Deadlock(List<String> path, boolean shortest, List<String> state) {}
+
+    /** {@code verdict} is "none", "proven" or "undecided": an empty {@code deadlocks} does not say which. */
+    record Result(
+            String name,
+            List<Port> ports,
+            int channels,
+            int regions,
+            int fragments,
+            List<Deadlock> deadlocks,
+            String verdict,
+            List<String> neverFire,
+            List<String> warnings) {}
 
     @Override
     public Integer call() {
@@ -32,9 +51,46 @@ final class CheckCommand implements Callable<Integer> {
         List<Port> ports = connector.ports().stream()
                 .map(port -> Port.of(port.name(), port.operation()))
                 .toList();
-        Result result = new Result(source.name(), ports, connector.channels().size(), plan.regions(), plan.fragments());
-        output.report(
-                result, () -> Shape.print(result.name(), result.channels(), plan.regions(), plan.fragments(), ports));
-        return 0;
+        Deadlocks.Report found = Deadlocks.analyse(plan.parts());
+        boolean proven = found.verdict() == Deadlocks.Verdict.PROVEN;
+        Result result = new Result(
+                source.name(),
+                ports,
+                connector.channels().size(),
+                plan.regions(),
+                plan.fragments(),
+                proven ? List.of(new Deadlock(found.path(), found.shortest(), found.state())) : List.of(),
+                found.verdict().name().toLowerCase(Locale.ROOT),
+                found.neverFire(),
+                found.warnings());
+        output.report(result, () -> {
+            Shape.print(result.name(), result.channels(), plan.regions(), plan.fragments(), ports);
+            print(found);
+        });
+        return proven ? Failure.REFUSED : 0;
+    }
+
+    private static void print(Deadlocks.Report found) {
+        switch (found.verdict()) {
+            case NONE -> Output.line("Deadlocks: none.");
+            case UNDECIDED -> Output.line("Deadlocks: undecided. The search found none, but could not rule one out.");
+            case PROVEN -> printDeadlock(found);
+        }
+        if (!found.neverFire().isEmpty()) {
+            Output.line("warning: these ports can never fire: " + Output.some(found.neverFire(), PORTS_SHOWN));
+        }
+        found.warnings().forEach(warning -> Output.line("warning: " + warning));
+    }
+
+    private static void printDeadlock(Deadlocks.Report found) {
+        List<String> path = found.path();
+        Output.line("Deadlock: nothing can fire, though every port has a request, "
+                + (path.isEmpty()
+                        ? "from the start."
+                        : found.shortest() ? "after these steps (the fewest):" : "after these steps:"));
+        for (int step = 0; step < path.size(); step++) {
+            Output.line("  %d. %s".formatted(step + 1, path.get(step)));
+        }
+        found.state().forEach(content -> Output.line("  Then " + content));
     }
 }

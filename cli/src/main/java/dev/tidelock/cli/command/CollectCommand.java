@@ -7,7 +7,6 @@ import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +51,12 @@ final class CollectCommand implements Callable<Integer> {
             PortSession found = open(connection, keep ? named.keepingOutcomes() : named);
             found.close();
             if (found.nextSeqAtOpen() == 1) {
-                throw Failure.badInput(port + " knows no client '" + client + "'. `tidelock inspect` lists them.");
+                // Asking has made the port remember the name, if it did not already.
+                if (!keep) {
+                    erase(connection, 1);
+                }
+                throw Failure.badInput("'" + client + "' has settled no operation at " + port
+                        + ", so there is nothing to collect. `tidelock inspect` lists the clients.");
             }
             long kept = found.nextSeqAtOpen() - found.doneAtOpen() - 1;
             long items = 0;
@@ -69,7 +73,7 @@ final class CollectCommand implements Callable<Integer> {
                 }
             }
             if (!keep) {
-                erase(session -> open(connection, session), found.nextSeqAtOpen());
+                erase(connection, found.nextSeqAtOpen());
             }
             Output.note("%s had %s, with %s.%s"
                     .formatted(
@@ -81,18 +85,20 @@ final class CollectCommand implements Callable<Integer> {
         }
     }
 
-    private void erase(Function<SessionOptions, PortSession> open, long nextSeq) {
-        try (PortSession before = open.apply(SessionOptions.named(client))) {
-            if (before.nextSeqAtOpen() != nextSeq) {
-                throw Failure.refused(client + " is still at work on " + port + ", so it was not erased");
-            }
+    private void erase(Tidelock connection, long nextSeq) {
+        if (nextSeq(connection, SessionOptions.named(client)) != nextSeq) {
+            throw Failure.refused(client + " is still at work on " + port + ", so it was not erased");
         }
-        open.apply(SessionOptions.throwaway(client).startingAt(nextSeq)).close();
-        // Closing gives up silently if the cluster does not answer.
-        try (PortSession after = open.apply(SessionOptions.named(client))) {
-            if (after.nextSeqAtOpen() != 1) {
-                throw Failure.unknown(client + " has no items left, but could not be erased. Run this again.");
-            }
+        // Closing a throwaway name erases it, but gives up silently if the cluster does not answer; so look again.
+        nextSeq(connection, SessionOptions.throwaway(client).startingAt(nextSeq));
+        if (nextSeq(connection, SessionOptions.throwaway(client)) != 1) {
+            throw Failure.unknown(client + " has no items left, but may not have been erased. Run this again.");
+        }
+    }
+
+    private long nextSeq(Tidelock connection, SessionOptions options) {
+        try (PortSession session = open(connection, options)) {
+            return session.nextSeqAtOpen();
         }
     }
 

@@ -1,15 +1,19 @@
 package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
+import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortSession;
+import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +46,33 @@ final class OperationOptions {
 
     Tidelock connect() {
         return Tidelock.connect(cluster.options(Objects.requireNonNullElse(timeout, Duration.ZERO)));
+    }
+
+    PortWriter writer(Tidelock connection, String port, boolean single) {
+        return open(
+                session(single),
+                session -> connection.writer(port, session),
+                session -> connection.reader(port, session));
+    }
+
+    PortReader reader(Tidelock connection, String port, boolean single) {
+        return open(
+                session(single),
+                session -> connection.reader(port, session),
+                session -> connection.writer(port, session));
+    }
+
+    private static <T> T open(
+            SessionOptions session, Function<SessionOptions, T> asked, Function<SessionOptions, PortSession> opposite) {
+        try {
+            return asked.apply(session);
+        } catch (TidelockException e) {
+            if (e.code() == TidelockException.Code.WRONG_DIRECTION && session.forgetOnClose()) {
+                // The port now remembers the name, which only a session that opens can erase.
+                opposite.apply(session).close();
+            }
+            throw e;
+        }
     }
 
     /** A single numbered operation stays repeatable. A stream cannot, since the cluster keeps only so many outcomes. */

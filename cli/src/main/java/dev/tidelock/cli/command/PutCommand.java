@@ -41,7 +41,7 @@ final class PutCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Payload value = json.equals(STDIN) ? null : JsonLines.parse(json, "the value");
         try (Tidelock cluster = options.connect()) {
-            PortWriter writer = cluster.writer(port, options.session(value != null));
+            PortWriter writer = options.writer(cluster, port, value != null);
             try (Events events = new Events(cluster, writer)) {
                 return value == null ? new PutStream(writer, events, options).run() : putOne(writer, events, value);
             }

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Speaks up on stderr if some work has not ended after a moment, and now and then after that. Close it to end it. */
 final class Slow implements AutoCloseable {
-    private static final Duration FIRST = Duration.ofSeconds(1);
+    private static final Duration FIRST = Duration.ofSeconds(2);
     private static final Duration THEN = Duration.ofSeconds(5);
 
     private final Thread thread;

@@ -45,7 +45,7 @@ final class TakeCommand implements Callable<Integer> {
         }
         long items = follow ? TakeStream.ENDLESS : count;
         try (Tidelock cluster = options.connect()) {
-            PortReader reader = cluster.reader(port, options.session(items == 1));
+            PortReader reader = options.reader(cluster, port, items == 1);
             try (Events events = new Events(cluster, reader)) {
                 return new TakeStream(reader, events, options, items, false).run();
             }

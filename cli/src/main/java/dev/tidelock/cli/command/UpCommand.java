@@ -108,7 +108,7 @@ final class UpCommand implements Callable<Integer> {
         if (!addresses.startsWith(ClusterOption.DEFAULT + ",") && !addresses.equals(ClusterOption.DEFAULT)) {
             Output.note("To use it: export TIDELOCK_CLUSTER=" + addresses);
         }
-        Output.note("Ready, with " + Output.count(servers.size(), "server")
-                + ". Try: tidelock deploy examples/queue.treo && tidelock put queue/in '\"hello\"'");
+        Output.note(
+                "Ready, with " + Output.count(servers.size(), "server") + ". Try: tidelock deploy examples/queue.treo");
     }
 }

@@ -95,10 +95,10 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
     }
 
     private long dueNanos() {
-return Math.floorDiv(System.nanoTime() + delayNanos, GRID_NANOS) * GRID_NANOS;
-}
+        return Math.floorDiv(System.nanoTime() + delayNanos, GRID_NANOS) * GRID_NANOS;
+    }
 
-private void onTimer() {
+    private void onTimer() {
         timerSet = false;
         deliver();
     }

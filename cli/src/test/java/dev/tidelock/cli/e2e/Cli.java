@@ -63,6 +63,7 @@ public record Cli(Map<String, String> environment) {
                 new ProcessBuilder(command).directory(Installation.home().toFile());
         builder.environment().keySet().removeAll(List.of("TIDELOCK_CLUSTER", "TIDELOCK_CA", "TIDELOCK_TOKEN"));
         Installation.shareCodeWith(builder);
+        builder.environment().putAll(FastStart.environment());
         builder.environment().putAll(environment);
         try {
             return builder.start();

@@ -89,7 +89,7 @@ class DeployTest {
         assertThat(cli.run("deploy", "examples/queue.treo", "--name", "bad/name")
                         .exits(2)
                         .err())
-                .contains("bad/name");
+                .contains("a connector's name has");
         assertThat(cluster.status().connectors())
                 .noneMatch(connector -> connector.name().startsWith("bad"));
     }
