@@ -92,6 +92,18 @@ class BootTest {
     }
 
     @Test
+    void aServerMayComeBackAtAnotherAddressWithItsDiskOrWithout() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "a2", "b2")) {
+            cluster.crash("a2", "b2");
+            cluster.wipe("b2");
+            List.of("a2", "b2").forEach(cluster::changeAddress);
+            cluster.start("a2", "b2");
+
+            assertThat(cluster.awaitWhole().shards()).hasSize(5);
+        }
+    }
+
+    @Test
     void aDataFolderServesOnlyItsOwnServerAndOnlyOnce() {
         try (TestCluster cluster = TestCluster.start(directory, "a1")) {
             MemberConfig intruder = cluster.config("a2", cluster.folder("a1"));

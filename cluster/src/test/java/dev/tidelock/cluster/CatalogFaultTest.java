@@ -55,11 +55,7 @@ class CatalogFaultTest {
 
             // The new part's engine is held up, so that the change stops after the old part has been frozen.
             Member target = cluster.member(leader.equals("b1") ? "c1" : "b1");
-            int shard = cluster.status().shards().stream()
-                    .filter(status -> target.self().id().equals(status.leader()))
-                    .findFirst()
-                    .orElseThrow()
-                    .id();
+            int shard = cluster.shardLedBy(target.self().id());
             CompletableFuture<Void> release = new CompletableFuture<>();
             Objects.requireNonNull(target.leadership(shard)).submit(0, _ -> release.join());
             Deploy change = TestCluster.request(

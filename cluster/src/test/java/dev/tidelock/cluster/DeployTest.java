@@ -12,7 +12,9 @@ import dev.tidelock.model.PlacementRule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -187,6 +189,25 @@ class DeployTest {
         assertRefused(() -> cluster.admin().deploy(stuck), "has a deadlock");
         Deploy forced = new Deploy("stuck", stuck.connector(), List.of(), true, false);
         assertThat(cluster.admin().deploy(forced).changed()).isTrue();
+    }
+
+    @Test
+    void aForcedUndeployGivesUpAnInstallThatHasNotEnded() {
+        Leadership busy = Objects.requireNonNull(cluster.member("b1").leadership(cluster.shardLedBy("b1")));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        busy.submit(0, _ -> release.join());
+        Executor threads = Thread::startVirtualThread;
+        var deploy = CompletableFuture.runAsync(() -> cluster.deploy("halted", QUEUE, at("*", "b")), threads);
+        TestCluster.await(() -> connector("halted").state(), "installing"::equals);
+
+        var undeploy =
+                CompletableFuture.runAsync(() -> cluster.admin().undeploy(new Undeploy("halted", true)), threads);
+        TestCluster.await(() -> connector("halted").state(), "stopping"::equals);
+        release.complete(null);
+
+        assertThat(undeploy).succeedsWithin(TestCluster.PATIENCE);
+        assertThat(deploy).failsWithin(TestCluster.PATIENCE);
+        assertThat(cluster.deploy("halted", QUEUE).changed()).isTrue();
     }
 
     @Test

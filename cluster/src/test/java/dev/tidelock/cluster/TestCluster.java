@@ -82,6 +82,11 @@ final class TestCluster implements AutoCloseable {
         return new MemberConfig(self, folder, listen, founders, expected, null, null, timing);
     }
 
+    /** The server's next start is on another port. */
+    void changeAddress(String id) {
+        ports.put(id, freePort());
+    }
+
     void crash(String... servers) {
         for (String id : servers) {
             Objects.requireNonNull(running.remove(id)).halt();
@@ -126,6 +131,14 @@ final class TestCluster implements AutoCloseable {
                 .filter(status -> status.id() == shard)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    int shardLedBy(String server) {
+        return status().shards().stream()
+                .filter(status -> server.equals(status.leader()))
+                .findFirst()
+                .orElseThrow()
+                .id();
     }
 
     /** Deploys a component named {@code main}, which may use the library without importing it. */

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * deploy    (none), STOPPED -> INSTALLING -> RETIRING -> RUNNING
  * change    RUNNING -> FREEZING -> REPLACING -> RETIRING -> RUNNING
  * undeploy  RUNNING -> STOPPING -> STOPPED, or RUNNING -> FORCING -> DISCARDING -> STOPPED
+ * give up   INSTALLING -> ABANDONING -> STOPPED
  * refusal   FREEZING, STOPPING, FORCING -> THAWING -> RUNNING
  * </pre>
  *
  * @param layout the one to which clients are sent
- * @param other while freezing, the layout to come; while installing, replacing or retiring, the one before
+ * @param other while freezing, the layout to come; in later stages, the one before
  */
 public record Deployment(
         String name, Stage stage, Layout layout, @Nullable Layout other) {
@@ -30,6 +31,8 @@ public record Deployment(
         STOPPING("stopping"),
         FORCING("stopping"),
         DISCARDING("stopping"),
+        /** Removes what an unfinished install has started, and goes back to the layout before. */
+        ABANDONING("stopping"),
         /** The parts stay, frozen, for their clients' outcomes and marks. */
         STOPPED("stopped");
 

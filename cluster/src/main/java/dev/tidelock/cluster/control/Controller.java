@@ -19,9 +19,9 @@ import dev.tidelock.replication.Group;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -103,8 +103,25 @@ public final class Controller implements Copy.CatalogDuty {
             if (term == null) {
                 throw Waiting.unavailable("server " + config.self().id() + " does not lead the catalog");
             }
-            return Waiting.result(CompletableFuture.supplyAsync(() -> handler.apply(term, request), term.threads()));
+            try {
+                return Waiting.result(term.threads().submit(() -> answer(method, () -> handler.apply(term, request))));
+            } catch (RejectedExecutionException e) {
+                throw Waiting.unavailable("the catalog changed leader");
+            }
         });
+    }
+
+    /** A request that meets a bug would meet it again, so it is refused and not left to be repeated. */
+    private static <R> R answer(Method<?, R> method, Supplier<R> work) {
+        try {
+            return work.get();
+        } catch (ClusterException | RejectedExecutionException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            LOG.error("Could not answer {}", method.name(), e);
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED, "the catalog's leader met a bug, which its log shows: " + e);
+        }
     }
 
     @Override

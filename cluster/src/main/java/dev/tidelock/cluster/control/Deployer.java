@@ -25,13 +25,13 @@ final class Deployer {
     private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
 
     private final CatalogWriter writer;
-    private final Attendance attendance;
+    private final Roster roster;
     private final Rollouts rollouts;
     private final Striped<Lock> locks = Striped.lazyWeakLock(1 << 20);
 
-    Deployer(CatalogWriter writer, Attendance attendance, Rollouts rollouts) {
+    Deployer(CatalogWriter writer, Roster roster, Rollouts rollouts) {
         this.writer = writer;
-        this.attendance = attendance;
+        this.roster = roster;
         this.rollouts = rollouts;
     }
 
@@ -84,6 +84,15 @@ final class Deployer {
 
     Undeploy.Reply undeploy(Undeploy request) {
         String name = request.name();
+        if (request.force()) {
+            // An install that cannot end would otherwise hold the name for ever.
+            writer.update(edit -> {
+                Deployment stuck = edit.base().deployments().get(name);
+                if (stuck != null && stuck.stage() == Stage.INSTALLING) {
+                    edit.put(new Deployment(name, Stage.ABANDONING, stuck.layout(), stuck.other()));
+                }
+            });
+        }
         return whenSettled(name, () -> {
             // A repeat, after a lost answer, finds it stopped.
             Deployment known = writer.committed().deployments().get(name);
@@ -116,7 +125,7 @@ final class Deployer {
 
     /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
     private Layout place(Edit edit, Deploy request, String digest) {
-        Slots slots = new Slots(edit.base(), attendance, request.name(), request.placement());
+        Slots slots = new Slots(edit.base(), roster, request.name(), request.placement());
         Plan plan;
         try {
             plan = Planner.plan(request.name(), edit.version(), request.connector(), request.placement(), slots.all());

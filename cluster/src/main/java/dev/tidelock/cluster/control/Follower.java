@@ -44,6 +44,12 @@ public final class Follower {
     /** Asks any server for the catalog after a version. The reply is empty if it has none later. */
     private static final Method<Long, ByteString> FETCH = new Method<>("fetch", Long.class, ByteString.class);
 
+    /**
+     * Asks a founder to pass a heartbeat on. A server whose address has changed needs this: replies go to its old
+     * address, so it cannot learn who leads the catalog until that leader has recorded the new one.
+     */
+    private static final Method<Roster.Beat, Boolean> KNOCK = new Method<>("knock", Roster.Beat.class, Boolean.class);
+
     private final MemberConfig config;
     private final Transport transport;
     private final Calls calls;
@@ -51,6 +57,9 @@ public final class Follower {
     private final Leaders leaders;
     private final Copies copies;
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
+
+    /** Whether this server started with an empty folder, and has not been let in since. */
+    private volatile boolean newcomer;
 
     // Guarded by this. A refresh must begin after it was asked for, so callers share the next one, not the running one.
     private @Nullable CompletableFuture<Boolean> nextRefresh;
@@ -69,10 +78,17 @@ public final class Follower {
     /** Starts following. {@code found} is given the founders' ids if this server is to found a new cluster. */
     public void start(Consumer<List<String>> found) {
         calls.serve(FETCH, view::deltaSince);
-        boolean newcomer = !view.known();
+        calls.serve(KNOCK, beat -> {
+            String leader = leaders.leader(Shard.CATALOG);
+            if (leader != null) {
+                calls.call(leader, Roster.BEAT, beat, BEAT_TIMEOUT);
+            }
+            return true;
+        });
+        newcomer = !view.known();
         var _ = calls.background(() -> {
             findCluster(found);
-            follow(newcomer);
+            follow();
         });
     }
 
@@ -94,14 +110,26 @@ public final class Follower {
             if (claimant != null) {
                 sources.add(claimant);
             }
-            boolean allAnswered = fetchFrom(sources, FETCH_TIMEOUT).containsAll(sources)
-                    && founders.keySet().containsAll(config.founders());
+            Set<String> answered = fetchFrom(sources, FETCH_TIMEOUT);
+            if (!view.known()) {
+                knock(founders.values().stream()
+                        .filter(id -> !answered.contains(id))
+                        .toList());
+            }
+            boolean allAnswered =
+                    answered.containsAll(sources) && founders.keySet().containsAll(config.founders());
             if (allAnswered && !view.known() && listening.passed() && founders.containsValue(transport.serverId())) {
                 found.accept(founders.values().stream().distinct().sorted().toList());
             }
             if (!view.known() && complain.passed()) {
                 complain = Deadline.after(Duration.ofMinutes(1));
-                LOG.warn("Waiting for the founding servers {}; these answer: {}", config.founders(), founders.keySet());
+                LOG.warn(
+                        "Waiting for the founding servers {}. Reached: {}. Replied: {}. One that is reached and does not reply cannot dial {}, or knows another server with the id {}",
+                        config.founders(),
+                        founders.values(),
+                        answered,
+                        config.self().peer(),
+                        config.self().id());
             }
             view.awaitAfter(0, pause);
         }
@@ -116,12 +144,11 @@ public final class Follower {
                         : Waiting.result(transport.identify(address, FETCH_TIMEOUT)));
     }
 
-    private void follow(boolean startedEmpty) {
-        boolean newcomer = startedEmpty;
+    private void follow() {
         Duration pause = MIN_RETRY;
         while (!Waiting.stopping()) {
             try {
-                beat(newcomer);
+                beat();
                 newcomer = false;
                 pause = MIN_RETRY;
             } catch (ClusterException e) {
@@ -140,7 +167,7 @@ public final class Follower {
         }
     }
 
-    private void beat(boolean newcomer) {
+    private void beat() {
         String leader = leaders.lastKnown(Shard.CATALOG);
         if (leader == null) {
             throw Waiting.unavailable("no copy of the catalog is known");
@@ -148,16 +175,28 @@ public final class Follower {
         // However fast the catalog changes, its leader gets about a thousand heartbeats a second at most.
         Deadline rest = Deadline.after(
                 Duration.ofMillis(10L + view.get().servers().rows().size()));
-        var beat = new Roster.Beat(config.self(), view.get().version(), newcomer, view.confirmed(), copies.stored());
-        view.merge(calls.call(leader, Roster.BEAT, beat, BEAT_TIMEOUT));
+        view.merge(calls.call(leader, Roster.BEAT, heartbeat(), BEAT_TIMEOUT));
         view.confirm();
         Waiting.sleep(rest.left());
+    }
+
+    private Roster.Beat heartbeat() {
+        return new Roster.Beat(
+                config.self(), view.get().version(), newcomer, view.confirmed(), copies.stored(), copies.led());
+    }
+
+    private void knock(Collection<String> founders) {
+        calls.answers(founders, founder -> calls.call(founder, KNOCK, heartbeat(), BEAT_TIMEOUT));
     }
 
     /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */
     private void askAround() {
         Set<String> sources = new HashSet<>(view.get().copies(Shard.CATALOG));
-        sources.addAll(identifyFounders().values());
+        Collection<String> founders = identifyFounders().values();
+        sources.addAll(founders);
+        if (!config.self().equals(view.get().server(config.self().id()))) {
+            knock(founders);
+        }
         List<Enrolment> members = view.get().members();
         if (!members.isEmpty()) {
             sources.add(members.get(ThreadLocalRandom.current().nextInt(members.size()))

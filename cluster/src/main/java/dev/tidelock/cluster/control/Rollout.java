@@ -71,7 +71,12 @@ final class Rollout {
             stamp = deployments.stamp(name);
             try {
                 Deployment next = perform(deployment);
-                writer.update(edit -> edit.put(next));
+                writer.update(edit -> {
+                    // A forced undeploy may have changed the stage meanwhile.
+                    if (edit.base().deployments().stamp(name) == stamp) {
+                        edit.put(next);
+                    }
+                });
             } catch (ClusterException e) {
                 Waiting.sleep(RETRY_AFTER);
                 if (!hindrance.equals(e.getMessage())) {
@@ -100,6 +105,10 @@ final class Rollout {
             case RETIRING -> {
                 order(Objects.requireNonNull(other), Orders.REMOVE);
                 yield deployment.at(Stage.RUNNING);
+            }
+            case ABANDONING -> {
+                order(layout, Orders.REMOVE);
+                yield new Deployment(name, Stage.ABANDONING, other == null ? layout : other, null).at(Stage.STOPPED);
             }
             case THAWING -> {
                 order(layout, Orders.THAW);

@@ -29,8 +29,10 @@ final class Roster implements Attendance {
      * @param newcomer the sender started with an empty folder, and has not been let in since
      * @param admitted the sender has had a reply since it started
      * @param stored the shards of which it has files
+     * @param led the shards that it leads
      */
-    record Beat(Server server, long version, boolean newcomer, boolean admitted, Set<Integer> stored) {}
+    record Beat(
+            Server server, long version, boolean newcomer, boolean admitted, Set<Integer> stored, Set<Integer> led) {}
 
     static final Method<Beat, ByteString> BEAT = new Method<>("beat", Beat.class, ByteString.class);
 
@@ -39,6 +41,7 @@ final class Roster implements Attendance {
     private final CatalogWriter writer;
     private final CatalogView view;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+    private final Set<Integer> everLed = ConcurrentHashMap.newKeySet();
     // A new leader has heard nobody, so silence counts from its election.
     private final long beganNanos = System.nanoTime();
     private volatile long lastJoinNanos = beganNanos;
@@ -61,6 +64,7 @@ final class Roster implements Attendance {
             writer.update(edit -> enrol(edit, beat));
         }
         heard.put(beat.server().id(), new Heard(System.nanoTime(), beat.stored()));
+        everLed.addAll(beat.led());
         if (beat.admitted()) {
             view.awaitAfter(beat.version(), HOLD_BEAT);
         } else {
@@ -79,16 +83,12 @@ final class Roster implements Attendance {
                     ClusterException.Kind.REFUSED,
                     "server " + server.id() + " was removed from the cluster; to add it again, empty its data folder");
         }
-        if (known != null
-                && state != Enrolment.State.REMOVED
-                && !known.server().peer().equals(server.peer())) {
-            // Either the server has moved, and its old address will fall silent, or two servers share an id.
-            if (heard.containsKey(server.id()) && present(server.id())) {
-                String clash = "server " + server.id() + " is running at "
-                        + known.server().peer() + " already";
-                LOG.warn("Not letting in {}: {}", server.peer(), clash);
-                throw Waiting.unavailable(clash);
-            }
+        if (known != null && !known.server().peer().equals(server.peer()) && present(server.id())) {
+            // Either the server has moved, and its old address will soon count as silent, or two servers share an id.
+            String clash = "a server with the id " + server.id() + " is running at "
+                    + known.server().peer();
+            LOG.warn("Not letting in the server at {} yet: {}", server.peer(), clash);
+            throw Waiting.unavailable(clash);
         }
         LOG.info("Server {} is here: site {}, machine {}", server.id(), server.site(), server.machine());
         lastJoinNanos = System.nanoTime();
@@ -109,6 +109,13 @@ final class Roster implements Attendance {
     @Override
     public boolean present(String server) {
         return silence(server).compareTo(PRESENT_WITHIN) < 0;
+    }
+
+    /** A group first forms with all its copies, and from then on needs only a majority. */
+    boolean canRun(Shard shard) {
+        return everLed.contains(shard.id())
+                ? hasMajority(shard)
+                : shard.copies().stream().allMatch(this::present);
     }
 
     @Override

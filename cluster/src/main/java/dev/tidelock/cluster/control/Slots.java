@@ -22,14 +22,14 @@ import java.util.stream.Collectors;
 /** The shards that one deployment may use. Those with all copies at one site are made only if the plan takes them. */
 final class Slots {
     private final Catalog catalog;
-    private final Attendance attendance;
+    private final Roster roster;
     private final List<ShardSlot> offered = new ArrayList<>();
     private final Map<Integer, Server> unmade = new HashMap<>();
 
     /** The load of the connector named {@code replacing} is left out, since it is about to go. */
-    Slots(Catalog catalog, Attendance attendance, String replacing, List<PlacementRule> rules) {
+    Slots(Catalog catalog, Roster roster, String replacing, List<PlacementRule> rules) {
         this.catalog = catalog;
-        this.attendance = attendance;
+        this.roster = roster;
         offerExisting(replacing);
         PrimitiveIterator.OfInt ids = RepairPlan.freeIds(catalog);
         rules.stream()
@@ -61,7 +61,7 @@ final class Slots {
                 .flatMap(deployment -> deployment.layout().parts().stream())
                 .forEach(part -> loads.merge(part.shard(), part.load(), Long::sum));
         List<Shard> usable =
-                catalog.dataShards().stream().filter(attendance::hasMajority).toList();
+                catalog.dataShards().stream().filter(roster::canRun).toList();
         if (usable.isEmpty()) {
             throw Waiting.unavailable("the cluster has no shard that can run it yet; `status` says what it waits for");
         }
@@ -83,7 +83,7 @@ final class Slots {
 
     private boolean atHome(Shard shard) {
         String leader = shard.intended().getFirst();
-        return leader.equals(shard.home()) && attendance.present(leader);
+        return leader.equals(shard.home()) && roster.present(leader);
     }
 
     private void offerUnmade(String site, PrimitiveIterator.OfInt ids) {
@@ -108,7 +108,7 @@ final class Slots {
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());
         for (Server server : there) {
-            if (!homes.contains(server.id()) && attendance.present(server.id())) {
+            if (!homes.contains(server.id()) && roster.present(server.id())) {
                 int id = ids.nextInt();
                 unmade.put(id, server);
                 offered.add(new ShardSlot(id, site, server.machine(), true, 0));

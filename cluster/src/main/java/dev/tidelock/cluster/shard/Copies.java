@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +74,10 @@ public final class Copies {
     /** The shards that have files here, running or not. */
     public Set<Integer> stored() {
         return Set.copyOf(stored);
+    }
+
+    public Set<Integer> led() {
+        return running.keySet().stream().filter(shard -> host(shard) != null).collect(Collectors.toSet());
     }
 
     public List<CopyReport> reports() {
