@@ -5,6 +5,7 @@ import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -167,8 +168,14 @@ public final class Search {
     private void noteObstacle() {
         if (schedule.placed() > mostPlaced) {
             mostPlaced = schedule.placed();
-            obstacle = schedule.mostOverdue() + " cannot fire"
-                    + (options.objection == null ? "" : ": " + options.objection);
+            Firing next = schedule.regionsWithReady().stream()
+                    .mapToObj(schedule::due)
+                    .flatMap(List::stream)
+                    .min(Comparator.comparingLong(firing -> firing.latestNs))
+                    .orElse(null);
+            obstacle = next == null
+                    ? schedule.mostOverdue() + " was answered, but by seq it follows a step that cannot come first"
+                    : next + " cannot fire" + (options.objection == null ? "" : ": " + options.objection);
         }
     }
 

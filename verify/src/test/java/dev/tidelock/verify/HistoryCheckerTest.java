@@ -1,0 +1,226 @@
+package dev.tidelock.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import dev.tidelock.treo.Treo;
+import dev.tidelock.verify.Violation.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HistoryCheckerTest {
+    private static final String IMPORTS = Stream.of(
+                    "sync",
+                    "syncdrain",
+                    "lossy",
+                    "fifo",
+                    "fifo1",
+                    "fifofull",
+                    "xrouter",
+                    "prioritymerger",
+                    "filter",
+                    "transformer",
+                    "variable")
+            .map(name -> "import reo." + name + ";")
+            .collect(Collectors.joining("\n"));
+    private static final Map<String, String> CONNECTORS = Map.ofEntries(
+            Map.entry("sync", "(a, x) { sync(a, x) }"),
+            Map.entry("fork", "(a, x, y) { sync(a, x) sync(a, y) }"),
+            Map.entry("apart", "(a, b, x, y) { sync(a, x) sync(b, y) }"),
+            Map.entry("queue", "(a, x) { fifo<2>(a, x) }"),
+            Map.entry("chain", "(a, x) { fifo1(a, m) fifo1(m, x) }"),
+            Map.entry("merge", "(a, b, x) { sync(a, m) sync(b, m) fifo<2>(m, x) }"),
+            Map.entry("lossy", "(a, x) { lossy(a, x) }"),
+            Map.entry("shed", "(a, x) { lossy(a, m) fifo1(m, x) }"),
+            Map.entry("rival", "(a, b, x) { lossy(a, x) sync(b, x) }"),
+            Map.entry("prefer", "(a, b, x) { prioritymerger(a, b, x) }"),
+            Map.entry("double", "(a, x) { fifo1(a, m) transformer<\"2 * value\">(m, x) }"),
+            Map.entry("latest", "(a, x) { variable(a, x) }"),
+            Map.entry(
+                    "turns",
+                    "(a, x, y) { xrouter(a, p, q) sync(p, x) sync(q, y) syncdrain(p, s) syncdrain(q, t) fifo1(s, t) fifofull<0>(t, s) }"));
+
+    @TempDir
+    Path folder;
+
+    private static HistoryChecker checker(String name) {
+        Connector connector = Treo.compileText("main", IMPORTS + "\nmain" + CONNECTORS.get(name), Map.of());
+        return new HistoryChecker(Map.of("c", connector, "d", connector)).arrivalBound(Duration.ofNanos(10));
+    }
+
+    /**
+     * Each call is {@code PORT VALUE SENT ANSWERED STEP}. Ports a and b are put ports, and each port has one client, whose
+     * seq counts up unless the port ends in an apostrophe, for a repeat. The step - is a refusal, and ? no answer.
+     */
+    private static Findings check(HistoryChecker checker, String history) {
+        Map<String, Long> seqs = new HashMap<>();
+        for (String call : Splitter.on(';').trimResults().split(history)) {
+            List<String> words = Splitter.on(' ').splitToList(call);
+            String port = words.getFirst().replace("'", "");
+            String step = words.get(4);
+            Outcome outcome =
+                    step.equals("-") ? Outcome.REFUSED : step.equals("?") ? Outcome.UNKNOWN : Outcome.COMPLETED;
+            checker.add(new Call(
+                    port.endsWith("a") || port.endsWith("b") ? Operation.PUT : Operation.TAKE,
+                    port.contains("/") ? port : "c/" + port,
+                    "client",
+                    seqs.merge(port, words.getFirst().endsWith("'") ? 0L : 1L, Long::sum),
+                    words.get(1).equals("_") ? null : Value.json(words.get(1)),
+                    Long.parseLong(words.get(2)),
+                    Long.parseLong(words.get(3)),
+                    outcome,
+                    outcome == Outcome.COMPLETED ? step : null));
+        }
+        return checker.check();
+    }
+
+    @ParameterizedTest(name = "{0}: {1} {2}")
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            sync   |                       | a 1 0 9 s; x 1 5 7 s; a' 1 20 30 s
+            sync   |                       | a 1 0 9 ?; x 1 5 7 s
+            sync   |                       | a 1 0 9 s; x _ 5 7 ?
+            sync   | ANSWERS_DIFFER        | a 1 0 9 s; x 1 5 7 s; a' 1 20 30 -
+            sync   | ANSWERS_DIFFER        | a 1 0 9 s; x 1 5 7 s; x' 2 20 30 s
+            sync   | REFUSED_BUT_DELIVERED | a 1 0 9 -; x 1 5 7 s
+            sync   | LOST                  | a 1 0 9 s; x _ 5 7 -
+            sync   | INVENTED              | a 1 0 9 s; x 2 5 7 s
+            sync   | SHARED_STEP           | a 1 0 4 s; x 1 5 7 s
+            sync   | SHARED_STEP           | a 1 0 9 s; x 1 0 9 s; a 2 0 9 s; x 2 0 9 s
+            sync   | SHARED_STEP           | a 1 0 9 s; x 1 0 9 s; d/a 2 0 9 s; d/x 2 0 9 s
+            sync   | REORDERED             | a 1 10 19 s; a 2 0 9 t; x 2 0 9 t; x 1 10 19 s
+            sync   | NOT_ALLOWED           | a 1 0 9 s; a 1 0 9 t; x 1 0 9 t; x 1 0 9 s
+            apart  | SHARED_STEP           | a 1 0 9 s; x 1 0 9 s; b 2 0 9 s; y 2 0 9 s
+            fork   | HALF_DELIVERED        | a 1 0 9 s; x 1 0 9 s; y _ 0 9 -
+            fork   | HALF_DELIVERED        | a 1 0 9 s; x 1 0 9 s; y 1 0 9 t
+            fork   | NOT_ALLOWED           | a 1 0 9 ?; x 1 0 9 s; y 1 0 9 t
+            queue  |                       | a 1 0 9 s; a 2 0 9 t; x 1 20 29 u
+            queue  |                       | a 1 0 9 s; a 2 0 9 t; x _ 10 19 ?; x 2 20 29 u
+            queue  | LOST                  | a 1 0 9 s; a 2 0 9 t; x 2 20 29 u
+            queue  | DOUBLED               | a 1 0 9 s; x 1 20 29 t; x 1 30 39 u
+            queue  | REORDERED             | a 1 0 9 s; a 2 0 9 t; x 2 20 29 u; x 1 20 29 v
+            queue  | OVERFULL              | a 1 0 9 s; a 2 0 9 t; a 3 0 9 u; x 1 20 29 v; x 2 20 29 w; x 3 20 29 z
+            queue  | NOT_ALLOWED           | a 1 10 19 s; x 1 0 9 t
+            chain  |                       | a 1 0 9 s; a 1 10 19 t; x 1 20 29 u; a 1 30 39 v
+            chain  | NOT_ALLOWED           | a 1 0 9 s; a 1 10 19 t; a 1 20 29 u
+            merge  |                       | a 1 0 9 s; b 2 9 19 t; x 2 20 29 u; x 1 20 29 v
+            merge  | NOT_ALLOWED           | a 1 0 9 s; b 2 10 19 t; x 2 20 29 u; x 1 20 29 v
+            lossy  |                       | x 2 0 50 t; a 1 9 20 s; a 2 40 50 t
+            lossy  | NOT_ALLOWED           | x 2 0 50 t; a 1 10 20 s; a 2 40 50 t
+            lossy  |                       | x _ 0 29 -; a 1 10 20 s
+            lossy  | NOT_ALLOWED           | x _ 0 30 -; a 1 10 20 s
+            lossy  |                       | x _ 0 99 ?; a 1 10 20 s
+            shed   |                       | a 1 0 9 s; a 2 10 19 t; x 1 0 29 u; a 3 30 39 v; x 3 30 39 w
+            shed   | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 2 20 29 u
+            rival  |                       | x 2 0 50 t; x _ 0 99 -; a 1 20 30 s; b 2 20 50 t
+            rival  | NOT_ALLOWED           | x 2 0 50 t; x _ 0 99 -; a 1 20 30 s; b 2 40 50 t
+            prefer |                       | a 1 15 50 t; b 2 20 30 s; x 2 20 30 s; x 1 40 50 t
+            prefer | NOT_ALLOWED           | a 1 0 50 t; b 2 20 30 s; x 2 20 30 s; x 1 40 50 t
+            double |                       | a 1 0 9 s; x 2 10 19 t; a "text" 20 29 u; a 2 30 39 v; x 4 40 49 w; dead-letter 0 50 59 z
+            double | NOT_ALLOWED           | a 1 0 9 s; x 1 10 19 t
+            double | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 4 20 29 u
+            queue  | INVENTED              | dead-letter 0 50 59 z
+            latest |                       | a 1 0 9 s; x 1 10 19 t; x 1 20 29 u; a 2 20 29 v; x 2 30 39 w
+            latest | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 1 20 29 u
+            turns  |                       | a 1 0 9 s; x 1 0 9 s; a 2 10 19 t; y 2 10 19 t
+            turns  | NOT_ALLOWED           | a 1 0 9 s; x 1 0 9 s; a 2 10 19 t; x 2 10 19 t
+            """)
+    void judges(String connector, @Nullable Kind expected, String history) {
+        Findings findings = check(checker(connector), history);
+        assertThat(findings.undecided()).isEmpty();
+        assertThat(findings.violations().stream().map(Violation::kind).distinct())
+                .as("%s", findings)
+                .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
+    }
+
+    @Test
+    void namesTheLossyChannelThatShouldHavePassed() {
+        assertThat(check(checker("lossy"), "x _ 0 30 -; a 1 10 20 s")
+                        .violations()
+                        .getFirst()
+                        .text())
+                .contains("step s", "put of 1 at c/a", "lost an item that it could have passed");
+    }
+
+    @Test
+    void theLastItemIsLostOnlyIfTheRunWasDrained() {
+        String history = "a 1 0 9 s; x _ 10 99 -";
+        assertThat(check(checker("queue"), history).violations()).isEmpty();
+        assertThat(check(checker("queue"), history).undecided())
+                .singleElement()
+                .asString()
+                .contains("never got");
+        assertThat(check(checker("queue").drained(true), history).violations())
+                .extracting(Violation::kind)
+                .containsExactly(Kind.LOST);
+    }
+
+    @Test
+    void saysUndecidedWhenHiddenMovesNeverEnd() {
+        Connector counter = Treo.compileText(
+                "main",
+                IMPORTS + "main(x) { fifofull<0>(p, q) transformer<\"value + 1\">(q, r) fifo1(r, p) lossy(p, x) }",
+                Map.of());
+        Findings findings = check(new HistoryChecker(Map.of("c", counter)), "x -1 0 9 s");
+        assertThat(findings.violations()).isEmpty();
+        assertThat(findings.undecided()).singleElement().asString().contains("ran out", "step s");
+        assertThat(check(new HistoryChecker(Map.of("c", counter)), "x 100 0 9 s")
+                        .clean())
+                .isTrue();
+    }
+
+    @Test
+    void readsFilesAsOtherToolsWriteThem() throws IOException {
+        Path puts = Files.writeString(folder.resolve("puts.jsonl"), "\uFEFF" + """
+                {"op":"put","port":"c/a","client":"é","seq":1,"value":{"a":1,"b":null},"sentNs":0,"answeredNs":null,"outcome":null}\r
+                \r
+                {"op":"put","port":"c/a","client":"é","seq":1,"value":{"a":1,"b":null},"sentNs":5,"answeredNs":9,"outcome":"completed","step":7,"via":"s1"}\r
+                {"op":"put","port":"c/a","client":"é","seq":2,"value":null,"sentNs":5,"answeredNs":9,"outcome":"unknown"}""");
+        Path takes = Files.writeString(folder.resolve("takes.jsonl"), """
+                {"op":"take","port":"c/x","client":"r","seq":1,"value":{"b": null, "a": 1},"sentNs":0,"answeredNs":9,"outcome":"completed","step":"7"}
+                {"op":"take","port":"c/x","client":"r","seq":2,"value":null,"sentNs":0,"answeredNs":9,"outcome":"completed","step":"8"}
+                {"op":"take","port":"c/x","client":"r","seq":3,"sentNs":0}
+                """);
+        HistoryChecker checker = checker("sync");
+        checker.read(puts);
+        checker.read(takes);
+        assertThat(checker.check()).isEqualTo(new Findings(List.of(), List.of()));
+        assertThat(checker.calls()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"op":"put","port":"c/a                                                  | not JSON
+            [1]                                                                      | must be a JSON object
+            {"op":"get","port":"c/x","client":"r","seq":1,"sentNs":0}                | one of [put, take], not get
+            {"op":"take","port":"e/x","client":"r","seq":1,"sentNs":0}               | no connector e
+            {"op":"take","port":"c/z","client":"r","seq":1,"sentNs":0}               | c has no port z
+            {"op":"take","port":"c/a","client":"r","seq":1,"sentNs":0}               | c/a is not a take port
+            {"op":"take","port":"c/x","client":"r","seq":"1","sentNs":0}             | "seq" must be an integer
+            {"op":"put","port":"c/a","client":"r","seq":1,"sentNs":0}                | "value" is missing
+            """)
+    void namesTheLineOfBadInput(String line, String cause) throws IOException {
+        Path file = Files.writeString(
+                folder.resolve("bad.jsonl"),
+                "{\"op\":\"take\",\"port\":\"c/x\",\"client\":\"r\",\"seq\":1,\"sentNs\":0}\n" + line + "\n");
+        assertThatThrownBy(() -> checker("sync").read(file))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("bad.jsonl:2: ")
+                .hasMessageContaining(cause);
+    }
+}
