@@ -39,11 +39,12 @@ public final class HistoryChecker {
     private final Map<String, Recording> recordings = new TreeMap<>();
     private final Map<String, Firing> firings = new HashMap<>();
     private long arrivalBoundNs = DEFAULT_ARRIVAL_BOUND.toNanos();
+    private boolean fresh;
     private boolean drained;
     private boolean checked;
     private long calls;
 
-    /** Starts a check of connectors that were newly deployed, under these names, when the history began. */
+    /** Starts a check of connectors, by their deployed names, that held no client's items when the history began. */
     public HistoryChecker(Map<String, Connector> connectors) {
         this.connectors = Map.copyOf(connectors);
     }
@@ -56,6 +57,13 @@ public final class HistoryChecker {
     public HistoryChecker arrivalBound(Duration bound) {
         checkArgument(!bound.isNegative(), "the arrival bound must not be negative");
         arrivalBoundNs = bound.toNanos();
+        return this;
+    }
+
+    /** States that the connectors had never fired before the history, so that their tokens were where they start. */
+    @CanIgnoreReturnValue
+    public HistoryChecker fresh(boolean isFresh) {
+        fresh = isFresh;
         return this;
     }
 
@@ -151,8 +159,8 @@ public final class HistoryChecker {
     }
 
     private void search(Recording recording) {
-        Search.Result result =
-                new Search(recording.wiring, recording.items, recording.clients(), arrivalBoundNs).run(SPARE_WORK);
+        Search.Result result = new Search(recording.wiring, recording.items, recording.clients(), arrivalBoundNs)
+                .run(SPARE_WORK, fresh);
         switch (result.verdict()) {
             case EXPLAINED -> {}
             case IMPOSSIBLE ->

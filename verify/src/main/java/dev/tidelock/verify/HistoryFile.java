@@ -8,12 +8,14 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -54,11 +56,17 @@ final class HistoryFile {
                 text(line, "port"),
                 text(line, "client"),
                 integer(line, "seq"),
-                line.has("value") ? new Value(Json.write(line.get("value")), false) : null,
+                line.has("value") ? value(line) : null,
                 integer(line, "sentNs"),
                 answered ? integer(line, "answeredNs") : Call.NEVER,
                 outcome,
                 line.hasNonNull("step") ? line.get("step").asText() : null);
+    }
+
+    private static Value value(JsonNode line) {
+        return line.path("opaque").asBoolean()
+                ? new Value(ByteString.copyFrom(Base64.getDecoder().decode(text(line, "value"))), true)
+                : new Value(Json.write(line.get("value")), false);
     }
 
     private static String text(JsonNode line, String field) {

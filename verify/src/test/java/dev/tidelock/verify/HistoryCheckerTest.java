@@ -171,6 +171,13 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void anEarlierRunMayHaveMovedATokenOn() {
+        String history = "a 1 0 9 s; y 1 0 9 s; a 2 10 19 t; x 2 10 19 t";
+        assertThat(check(checker("turns"), history).clean()).isTrue();
+        assertThat(check(checker("turns").fresh(true), history).count()).isOne();
+    }
+
+    @Test
     void saysUndecidedWhenHiddenMovesNeverEnd() {
         Connector counter = Treo.compileText(
                 "main",

@@ -82,8 +82,8 @@ class LargeHistoriesTest {
         long startNs = System.nanoTime();
         Findings findings = checker.check();
         System.out.printf(
-                "%d calls, %d clients a port: %d ms%n",
-                checker.calls(), clients, (System.nanoTime() - startNs) / 1_000_000);
+                "%d channels, %d calls, %d clients a port: %d ms%n",
+                connector.channels().size(), checker.calls(), clients, (System.nanoTime() - startNs) / 1_000_000);
         return findings;
     }
 

@@ -32,6 +32,7 @@ class RandomHistoriesTest {
     private static Findings check(Connector connector, List<Call> calls, boolean drained) {
         HistoryChecker checker = new HistoryChecker(Map.of("c", connector))
                 .arrivalBound(Duration.ofNanos(ReferenceRun.DELAY_NS))
+                .fresh(true)
                 .drained(drained);
         calls.forEach(checker::add);
         return checker.check();

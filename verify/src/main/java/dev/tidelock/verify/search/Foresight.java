@@ -70,6 +70,11 @@ final class Foresight {
         return gate;
     }
 
+    /** Whether some port gets its items in the order in which they entered a buffer. */
+    boolean hasLanes() {
+        return Arrays.stream(gates).anyMatch(gate -> gate != Wiring.NONE);
+    }
+
     /** Whether an uncertain operation must have happened: it is the only put of an item that somebody took. */
     boolean mustHaveFired(Op op) {
         return op.client.puts

@@ -15,7 +15,7 @@ public final class Item {
         final List<Op> takes = new ArrayList<>(1);
         /** The puts of it that were not refused. */
         int puts;
-        /** How many of those the search has yet to fire, and how many copies are in buffers. */
+        /** How many of those the search has yet to fire, and how many copies are in buffers and cells. */
         int outstanding;
 
         boolean initial;

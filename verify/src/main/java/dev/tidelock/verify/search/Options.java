@@ -54,8 +54,22 @@ final class Options {
                 .forEach(port -> unsureRegions.set(wiring.region(wiring.portNode(port))));
         // Where fill is a reason to lose, only the order of the answers is a good guess.
         boolean fillMatters = layout.regions.stream().anyMatch(region -> region.contextual() && !region.stateless());
+        boolean byTakes = !fillMatters && foresight.hasLanes();
         urgency = Comparator.<Firing>comparingInt(firing -> fillMatters ? 0 : reluctance(firing))
+                .thenComparingLong(firing -> byTakes ? firstTakenNs(firing) : 0)
                 .thenComparingLong(firing -> firing.latestNs);
+    }
+
+    /** Items that enter a lane in the order in which they are taken do not hold each other up. */
+    private static long firstTakenNs(Firing firing) {
+        long firstNs = Long.MAX_VALUE;
+        for (Op op : firing.ops) {
+            for (Op take :
+                    op.client.puts && op.item().ledger().unique() ? op.item().ledger().takes : List.<Op>of()) {
+                firstNs = take.step().equals(firing) ? firstNs : Math.min(firstNs, take.answeredNs);
+            }
+        }
+        return firstNs;
     }
 
     /** Takes make room, so they come first. An item that nobody took would block those behind it, so it comes last. */

@@ -1,6 +1,7 @@
 package dev.tidelock.verify.search;
 
 import com.google.common.collect.Iterators;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
@@ -82,10 +83,38 @@ public final class Search {
         options = new Options(layout, store, schedule, enumerator, foresight, context);
     }
 
-    /** Searches until it has done {@code spareWork} more than a straight run through the history would need. */
-    public Result run(long spareWork) {
+    /**
+     * Searches until it has done {@code spareWork} more than a straight run through the history would need.
+     *
+     * @param fresh whether the connector is known to have been new when the history began
+     */
+    public Result run(long spareWork, boolean fresh) {
         long allowance = spareWork + (long) schedule.total() * (200 + 4L * layout.wiring.channelCount());
+        Result fromNew = runWithin(work() + allowance);
+        if (fresh || fromNew.verdict() == Verdict.EXPLAINED || !layout.wiring.has(Search::remembersUse)) {
+            return fromNew;
+        }
         long workLimit = work() + allowance;
+        List<Result> results = new ArrayList<>(List.of(fromNew));
+        new EarlierUse(layout, store, schedule, enumerator).any(() -> {
+            results.add(runWithin(workLimit));
+            return results.getLast().verdict() != Verdict.IMPOSSIBLE;
+        });
+        // The last has the furthest obstacle, as that is kept from one attempt to the next.
+        return fromNew.verdict() == Verdict.UNDECIDED && results.getLast().verdict() != Verdict.EXPLAINED
+                ? fromNew
+                : results.getLast();
+    }
+
+    private static boolean remembersUse(Primitive primitive) {
+        return switch (primitive) {
+            case Primitive.Fifo fifo -> !fifo.initial().isEmpty();
+            case Primitive.Rules automaton -> !automaton.cells().isEmpty();
+            default -> false;
+        };
+    }
+
+    private Result runWithin(long workLimit) {
         for (int bound = FIRST_HIDDEN_BOUND; ; bound *= 4) {
             boundMet = false;
             if (explore(bound, workLimit)) {

@@ -107,7 +107,15 @@ final class Store {
     private void set(int channel, int cell, @Nullable Item content) {
         long place = Values.mix(channel, cell);
         hash += Values.mix(place, hashOf(content)) - Values.mix(place, hashOf(cells[channel][cell]));
+        count(cells[channel][cell], -1);
+        count(content, 1);
         cells[channel][cell] = content;
+    }
+
+    private static void count(@Nullable Item item, int copies) {
+        if (item != null) {
+            item.ledger().outstanding += copies;
+        }
     }
 
     private static long hashOf(@Nullable Item item) {
