@@ -68,15 +68,4 @@
       <scope>runtime</scope>
     </dependency>
   </dependencies>
-  <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>console/src</directory>
-        <targetPath>console</targetPath>
-      </resource>
-    </resources>
-  </build>
 </project>

@@ -88,6 +88,8 @@ interface Operations {
 /** What happened at a connector between two descriptions. Ends are keyed by kind and name. */
 interface Activity {
   ends: Map<string, End & { perSecond: number }>;
+  /** The nodes that an item reached. */
+  fed: Set<number>;
   /** By channel index. */
   flowing: Uint8Array;
   /** By channel index: the items in a fifo. */

@@ -11,7 +11,8 @@ const WAITING = "#d97706";
 const CUT = "#dc2626";
 const FONT = "system-ui, sans-serif";
 /** Below this scale, text and marks would be specks. */
-const DETAIL_SCALE = 0.3;
+export const DETAIL_SCALE = 0.2;
+const SMALLEST_PORT_NAME_PIXELS = 10;
 /** @type {Record<string, string>} */
 const SIGNS = {
   Router: "×",
@@ -91,10 +92,13 @@ export class Painter {
    */
   wire(edge, detailed, timeMs) {
     const { pen } = this;
-    const flowing = this.flows(edge.channels);
+    const flowing = this.carries(edge);
     this.trace(edge);
     pen.setLineDash(detailed && edge.kind === "Lossy" ? [5, 7] : []);
-    this.stroke(edge.cut && !detailed ? CUT : flowing ? FLOW : IDLE, Math.max(flowing ? 2 : 1.4, 0.6 / this.scale));
+    this.stroke(
+      edge.cut && !detailed ? CUT : flowing ? FLOW : IDLE,
+      (flowing ? 2 : 1.4) * Math.max(1, 0.5 / this.scale),
+    );
     if (flowing && detailed) {
       pen.setLineDash([0.1, 25.9]);
       pen.lineDashOffset = -((timeMs / 22) % 26);
@@ -106,7 +110,7 @@ export class Painter {
   /** @param {Edge} edge */
   marks(edge) {
     const { pen } = this;
-    const colour = this.flows(edge.channels) ? FLOW : IDLE;
+    const colour = this.carries(edge) ? FLOW : IDLE;
     this.turned(along(edge, 1), () => {
       pen.moveTo(-8, -4);
       pen.lineTo(-2, 0);
@@ -117,7 +121,9 @@ export class Painter {
     if (edge.kind === "Fifo") {
       this.gauge(middle.x, middle.y, 40, 16, edge.channels);
       const { fill, capacity } = this.content(edge.channels);
-      if (capacity > 1) this.text(`${figure(fill)} of ${figure(capacity)}`, middle.x, middle.y + 19, QUIET, 11);
+      // Beside a steep edge the words would be crossed out if they stood below.
+      const [x, y] = Math.abs(middle.angle) > 0.5 ? [middle.x - 60, middle.y] : [middle.x, middle.y + 19];
+      if (capacity > 1) this.text(`${figure(fill)} of ${figure(capacity)}`, x, y, QUIET, 11);
     } else if (edge.kind in SIGNS) {
       this.sign(along(edge, edge.cut ? 0.25 : 0.5), edge.kind, colour);
     }
@@ -125,7 +131,7 @@ export class Painter {
       this.turned(middle, () => {
         pen.moveTo(3, -16);
         pen.lineTo(-3, 16);
-        this.stroke(CUT, 8);
+        this.stroke(CUT, Math.max(8, 5 / this.scale));
         this.stroke(PAPER, 4.5);
       });
     }
@@ -175,8 +181,10 @@ export class Painter {
       const note = rate || (end && end.waiting > 0 ? `${figure(end.waiting)} waiting` : "");
       const side = vertex.operation === "put" ? -1 : 1;
       this.pen.textAlign = side < 0 ? "right" : "left";
-      this.text(label, x + 28 * side, note ? y - 8 : y, INK, 13, 600);
-      this.text(note, x + 28 * side, y + 9, rate ? FLOW : WAITING, 11, 600);
+      const size = Math.max(13, SMALLEST_PORT_NAME_PIXELS / this.scale);
+      const noted = note !== "" && size < 22;
+      this.text(label, x + 28 * side, noted ? y - 0.6 * size : y, INK, size, 600);
+      this.text(noted ? note : "", x + 28 * side, y + 0.65 * size, rate ? FLOW : WAITING, 0.85 * size, 600);
       this.pen.textAlign = "center";
     }
   }
@@ -226,7 +234,7 @@ export class Painter {
     if (words) {
       this.pen.font = `${weight} ${size}px ${FONT}`;
       this.pen.fillStyle = colour;
-      this.pen.fillText(words.length > 18 ? `${words.slice(0, 17)}…` : words, x, y, FOLD_WIDTH - 12);
+      this.pen.fillText(words.length > 18 ? `${words.slice(0, 17)}…` : words, x, y, 9.5 * size);
     }
   }
 
@@ -259,6 +267,15 @@ export class Painter {
     this.pen.strokeStyle = style;
     this.pen.lineWidth = width;
     this.pen.stroke();
+  }
+
+  /**
+   * Of a channel with several arms, only some may have been used.
+   * @param {Edge} edge
+   */
+  carries(edge) {
+    const isArm = edge.kind === "" && edge.channels.length === 1;
+    return this.flows(edge.channels) && (!isArm || edge.nodes.every((node) => this.scene.activity.fed.has(node)));
   }
 
   /** @param {number[]} channels */

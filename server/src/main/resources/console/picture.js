@@ -1,9 +1,10 @@
 import { counted, make } from "./dom.js";
-import { Painter } from "./painter.js";
+import { DETAIL_SCALE, Painter } from "./painter.js";
 import { bounds, hit } from "./shapes.js";
 
 /** Room for the ports' names at the sides. */
 const MARGIN = { x: 125, y: 60 };
+const READABLE_SCALE = 0.4;
 const LARGEST_FIT = 1.35;
 const SHORTEST_FRAME_MS = 33;
 /** A picture that takes longer to draw stands still between refreshes. */
@@ -32,22 +33,18 @@ export class Picture {
     this.tip = make("div", "tip");
     this.tip.hidden = true;
     this.element = make("div", "picture", this.canvas, this.tip);
-    const observer = new ResizeObserver(() => (this.movedByUser ? this.invalidate() : this.fit()));
+    const observer = new ResizeObserver(() => (this.movedByUser ? this.invalidate() : this.start()));
     observer.observe(this.element);
     closed.addEventListener("abort", () => observer.disconnect());
     this.listen(onChoose);
     requestAnimationFrame((timeMs) => this.frame(timeMs));
   }
 
-  get aspect() {
-    return Math.max(1, this.element.clientWidth) / Math.max(1, this.element.clientHeight);
-  }
-
   /** @param {Scene} scene */
   show(scene) {
     const isNew = scene.graph !== this.scene?.graph;
     this.scene = scene;
-    if (isNew) this.fit();
+    if (isNew) this.start();
     this.invalidate();
   }
 
@@ -60,8 +57,22 @@ export class Picture {
         this.element.clientHeight / (box.bottom - box.top + 2 * MARGIN.y),
       );
       this.lookAt({ x: (box.left + box.right) / 2, y: (box.top + box.bottom) / 2, scale });
-      this.movedByUser = false;
     }
+  }
+
+  /** Shows the whole picture if it can be read at that size, and otherwise its first port. */
+  start() {
+    this.fit();
+    const first = this.scene?.graph.vertices.find((vertex) => vertex.operation === "put");
+    if (first && this.scene && this.camera.scale < DETAIL_SCALE) {
+      this.lookAt({ x: first.x, y: first.y, scale: READABLE_SCALE });
+      const { width, height } = this.visible();
+      const box = bounds(this.scene.graph);
+      const tall = box.bottom - box.top > height;
+      this.camera.x += width / 2 - 1.5 * MARGIN.x;
+      this.camera.y = tall ? first.y + height / 2 - MARGIN.y : (box.top + box.bottom) / 2;
+    }
+    this.movedByUser = false;
   }
 
   /** @param {Camera} camera */

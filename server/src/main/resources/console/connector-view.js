@@ -97,7 +97,7 @@ export class ConnectorView {
     if (this.latest) {
       this.folded = instances;
       this.graph = buildGraph(this.latest.description, instances);
-      layOut(this.graph, this.picture.aspect);
+      layOut(this.graph);
       this.foldButton.hidden = foldable(this.latest.description).size === 0;
       this.foldButton.textContent = instances.size > 0 ? "Unfold all" : "Fold";
       this.draw();

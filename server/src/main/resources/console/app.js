@@ -22,6 +22,7 @@ function render() {
   if (!status) {
     return;
   }
+  const opening = !view;
   if (!view) {
     const name = chosenConnector();
     view = name === null ? clusterView() : new ConnectorView(name, status);
@@ -33,11 +34,15 @@ function render() {
     .filter((connector) => connector.name.toLowerCase().includes(search.value.toLowerCase()))
     .sort((left, right) => byName(left.name, right.name));
   show(find("connectors", HTMLElement), firstRows(matching, LISTED_CONNECTORS, connectorLink));
+  if (opening) document.querySelector("nav .chosen")?.scrollIntoView({ block: "nearest" });
 }
 
 /** @param {ConnectorStatus} connector */
 function connectorLink(connector) {
-  const fullest = connector.buffers.reduce((most, buffer) => Math.max(most, (buffer.fill ?? 0) / buffer.capacity), 0);
+  // A one-place buffer that is full is usually a token, not a backlog.
+  const fullest = connector.buffers
+    .filter((buffer) => buffer.capacity > 1)
+    .reduce((most, buffer) => Math.max(most, (buffer.fill ?? 0) / buffer.capacity), 0);
   const state = connector.fragments.some((fragment) => !fragment.server) ? "no leader" : connector.state;
   const link = make(
     "a",

@@ -130,7 +130,7 @@ async function portDetail(connector, port) {
   const clients = inspection.ports.find((candidate) => candidate.name === port)?.clients ?? [];
   return [
     make("h3", "", "Waits for"),
-    ...(causes.length === 0 ? [make("p", "quiet", "Nothing: an operation here can complete.")] : []),
+    ...(causes.length === 0 ? [make("p", "quiet", "Nothing just now.")] : []),
     ...firstRows(causes, LISTED_ITEMS, (cause) => make("p", "cause", cause.text)),
     make("h3", "", counted(clients.length, "client")),
     ...firstRows(clients, LISTED_ITEMS, ({ client, done, nextSeq, waiting }) =>

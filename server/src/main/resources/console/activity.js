@@ -27,7 +27,7 @@ export function activityOf(description, before, seconds) {
     ends.set(key, { ...end, perSecond: (end.flowed >= earlier ? end.flowed - earlier : end.flowed) / seconds });
   }
   const count = description.connector.channels.length;
-  const activity = { ends, flowing: new Uint8Array(count), fill: new Float64Array(count) };
+  const activity = { ends, fed: new Set(), flowing: new Uint8Array(count), fill: new Float64Array(count) };
   new Inference(description, activity).run();
   return activity;
 }
@@ -49,8 +49,7 @@ class Inference {
       for (const node of channel.inputs) this.readers[node].push(index);
       for (const node of channel.outputs) this.writers[node].push(index);
     });
-    /** @type {Set<number>} nodes that an item left a source for */
-    this.fed = new Set();
+    this.fed = activity.fed;
     /** @type {Set<number>} nodes that cannot have flowed, because one of their readers did not */
     this.idle = new Set();
   }

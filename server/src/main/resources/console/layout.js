@@ -11,27 +11,32 @@ const SWEEPS = 5;
 /**
  * Gives each vertex its position.
  * @param {Graph} graph
- * @param {number} aspect the width over the height of the space to fill
  */
-export function layOut(graph, aspect) {
+export function layOut(graph) {
   const columns = inColumns(acyclicOrder(graph));
-  const tallest = columns.reduce((most, column) => Math.max(most, column.length), 1);
-  const width = Math.min(WIDEST_COLUMN, Math.max(NARROWEST_COLUMN, (0.8 * aspect * tallest * ROW) / columns.length));
-  const row = tallest < 8 ? 1.6 * ROW : ROW;
-  let x = 0;
+  const row = columns.every((column) => column.length < 8) ? 1.6 * ROW : ROW;
   for (const column of columns) {
-    const room = column.some((place) => place.vertex.kind === "fold") ? FOLD_ROOM / 2 : 0;
-    x += room;
     column.forEach((place, index) => {
-      Object.assign(place.vertex, { x, y: (index - column.length / 2) * row });
+      place.vertex.y = (index - column.length / 2) * row;
     });
-    x += room + width;
   }
   for (let sweep = 0; sweep < SWEEPS; sweep++) {
     const forwards = sweep % 2 === 0;
     for (const column of forwards ? columns : [...columns].reverse()) {
       align(column, forwards ? "previous" : "next", row);
     }
+  }
+  let x = 0;
+  for (const column of columns) {
+    const room = column.some((place) => place.vertex.kind === "fold") ? FOLD_ROOM / 2 : 0;
+    let climb = 0;
+    for (const place of column) {
+      place.vertex.x = x + room;
+      for (const next of place.next.filter((other) => other.column === place.column + 1)) {
+        climb = Math.max(climb, Math.abs(next.vertex.y - place.vertex.y));
+      }
+    }
+    x += 2 * room + Math.min(WIDEST_COLUMN, NARROWEST_COLUMN + 0.8 * climb);
   }
 }
 

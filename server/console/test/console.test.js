@@ -1,0 +1,158 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { after, before, describe, it } from "node:test";
+import { expectColour, freePorts, ROOT, startBrowser, startCluster, visit } from "./harness.js";
+
+/** @type {[number, number, number]} */
+const FLOW = [0x08, 0x91, 0xb2];
+/** @type {[number, number, number]} */
+const CUT = [0xdc, 0x26, 0x26];
+const HOSTILE = "<img src=x onerror=alert(1)><script>alert(2)</script>";
+
+describe("the console", { timeout: 600_000 }, () => {
+  /** @type {Awaited<ReturnType<typeof startCluster>>} */
+  let cluster;
+  /** @type {import("playwright-core").Browser} */
+  let browser;
+  before(async () => {
+    cluster = await startCluster();
+    browser = await startBrowser();
+  });
+  after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+  it("draws a cut, says what a put waits for, and colours the channels while steps flow", async () => {
+    const treo = "import reo.sync; split(in, out) { sync(in, out) }";
+    await cluster.deploy("split", treo, "[{nodes: in, site: a}, {nodes: out, site: b}]");
+    await visit(browser, cluster.url, async (page) => {
+      await page.getByText("Healthy · 3 servers").waitFor();
+      await page.getByRole("link", { name: "split" }).click();
+      await page.getByText("1 channel · 1 region · 1 cut · 2 servers · at rest").waitFor();
+      await expectColour(page, CUT);
+      await expectColour(page, FLOW, false);
+
+      /** @param {number} seq */
+      const put = (seq) => cluster.post("put", { port: "split/in", client: "w", seq, value: `item ${seq}` });
+      /** @param {number} seq */
+      const take = (seq) => cluster.post("take", { port: "split/out", client: "r", seq });
+      const waiting = put(1);
+      await page.locator(".ports button", { hasText: "1 waiting" }).click();
+      await page.locator(".cause", { hasText: "out" }).waitFor();
+      await Promise.all([waiting, take(1)]);
+
+      let running = true;
+      const load = (async () => {
+        for (let seq = 2; running; seq++) await Promise.all([put(seq), take(seq)]);
+      })();
+      try {
+        await expectColour(page, FLOW);
+        await page.getByRole("button", { name: "Follow steps" }).click();
+        await page
+          .locator(".step", { hasText: /negotiated.*"item \d+"/ })
+          .first()
+          .waitFor();
+      } finally {
+        running = false;
+        await load;
+      }
+      await expectColour(page, FLOW, false);
+    });
+  });
+
+  it("shows hostile payloads and names as text", async () => {
+    const treo = `import reo.fifo; import reo.filter;
+      hostile(in, out) { filter<"value != '${HOSTILE}x'">(in, kept) fifo<4>(kept, out) }`;
+    await cluster.deploy("hostile", treo);
+    await cluster.post("put", { port: "hostile/in", client: HOSTILE, seq: 1, value: HOSTILE });
+    await cluster.post("put", '{"port": "hostile/in", "client": "w", "seq": 1, "value": 12345678901234567890123}');
+    await visit(browser, `${cluster.url}/#connector=hostile`, async (page) => {
+      await page.locator(".buffers button", { hasText: "2 of 4" }).click();
+      await page.locator(".item").first().waitFor();
+      assert.deepEqual(await page.locator(".item").allTextContents(), [`"${HOSTILE}"`, "12345678901234567890123"]);
+      await page.locator(".ports button").first().click();
+      await page.locator(".detail").getByText(HOSTILE).waitFor();
+
+      await page.getByRole("button", { name: "Follow steps" }).click();
+      for (let seq = 1; (await page.locator(".step", { hasText: HOSTILE }).count()) === 0; seq++) {
+        await cluster.post("take", { port: "hostile/out", client: "r", seq });
+        await cluster.post("put", { port: "hostile/in", client: "again", seq, value: HOSTILE });
+      }
+      assert.equal(await page.locator("main img, main script").count(), 0);
+
+      await page.goto(`${cluster.url}/#${new URLSearchParams({ connector: HOSTILE })}`);
+      await page.locator(".problem", { hasText: HOSTILE }).waitFor();
+      assert.equal(await page.locator("h1").textContent(), HOSTILE);
+      assert.equal(await page.locator("main img, main script").count(), 0);
+    });
+  });
+
+  it("cannot be driven by a page from another origin", async () => {
+    await cluster.deploy("target", "import reo.fifo; target(in, out) { fifo<4>(in, out) }");
+    const port = await freePorts(1);
+    const other = createServer((_, response) => response.end("another site")).listen(port, "127.0.0.1");
+    await once(other, "listening");
+    const page = await browser.newPage();
+    try {
+      await page.goto(`http://127.0.0.1:${port}`);
+      await page.evaluate(async (url) => {
+        const body = JSON.stringify({ port: "target/in", client: "page", seq: 1, value: 1 });
+        await fetch(url, { method: "POST", mode: "no-cors", body });
+        await fetch(url, { method: "POST", mode: "no-cors", body, referrerPolicy: "no-referrer" });
+        await fetch(url, { method: "POST", headers: { "Content-Type": "application/json" }, body }).catch(() => {});
+      }, `${cluster.url}/v1/put`);
+    } finally {
+      await page.close();
+      other.close();
+    }
+    assert.equal((await cluster.post("resume", { port: "target/in", client: "page" })).body.nextSeq, 1);
+  });
+
+  it("lists Quaymark, and draws its largest connector folded and unfolded", async () => {
+    const workload = join(ROOT, "examples/quaymark/workload.yaml");
+    await cluster.run("bench", workload, "--rate", "100", "--warmup", "0s", "--duration", "1s");
+    await visit(browser, cluster.url, async (page) => {
+      await page.getByRole("link", { name: "manifest-80" }).waitFor();
+      await page.getByPlaceholder("Find a connector").fill("gate");
+      assert.equal(await page.locator("#connectors a").count(), 6);
+      await page.getByRole("link", { name: "gate-3" }).click();
+      await page.getByText(/1,330 channels · 1 region · [1-9]\d* cuts · 3 servers/).waitFor();
+      await page.getByRole("button", { name: "Unfold all" }).click();
+      await page.getByRole("button", { name: "Fold", exact: true }).waitFor();
+      const put = cluster.post("put", { port: "gate-3/west[13]", client: "w", seq: 1, value: { tonnes: 9 } });
+      await page.locator(".ports button", { hasText: "west[13]" }).click();
+      await page.locator(".cause", { hasText: "yard" }).waitFor();
+      await Promise.all([put, cluster.post("take", { port: "gate-3/yard", client: "r", seq: 1 })]);
+    });
+  });
+
+  it("stays usable with one connector of Quaymark's size", async () => {
+    const treo = `import reo.fifo1; import reo.sync;
+      vast(in[1..1544], out[1..1544]) {
+        { sync(in[i], hop[20*i]) { sync(hop[20*i+j], hop[20*i+j+1]) | j : <0..17> } fifo1(hop[20*i+18], out[i]) | i : <1..1544> }
+      }`;
+    await cluster.deploy("vast", treo);
+    await cluster.post("put", { port: "vast/in[1500]", client: "w", seq: 1, value: 1 });
+    await visit(browser, `${cluster.url}/#connector=vast`, async (page) => {
+      await page.getByText(/^30,880 channels/).waitFor();
+      await page.getByPlaceholder("Find a port or buffer").fill("out[1500]");
+      await page.locator(".buffers button", { hasText: "1 of 1" }).waitFor();
+      await page.locator(".ports button").click();
+      await page.getByText("Nothing just now.").waitFor();
+      assert.ok((await page.locator("*").count()) < 5000);
+    });
+  });
+
+  it("shows a server that has died", async () => {
+    const { servers } = JSON.parse(await readFile(join(cluster.folder, "data/cluster.json"), "utf8"));
+    await visit(browser, cluster.url, async (page) => {
+      await page.getByText("3 of 3").waitFor();
+      process.kill(servers[2].pid, "SIGKILL");
+      await page.getByText("1 of 3 servers down").waitFor();
+      await page.locator(".shard", { hasText: "waiting for" }).first().waitFor();
+      process.kill(servers[0].pid, "SIGKILL");
+      await page.getByText("This server does not answer").waitFor();
+    });
+  });
+});

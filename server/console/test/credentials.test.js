@@ -1,0 +1,41 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFile, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { it } from "node:test";
+import { freePorts, LAUNCHER, scratchFolder, startBrowser, tidelock, visit } from "./harness.js";
+
+it("the console obeys the cluster's credentials", { timeout: 180_000 }, async (test) => {
+  const folder = await scratchFolder();
+  const port = await freePorts(3);
+  await tidelock("credentials", "init", "solo=127.0.0.1", "--dir", folder);
+  const writer = await tidelock("credentials", "token", "--client", "w", "--put", "*", "--dir", folder);
+  const settings = ["--id", "solo", "--data", join(folder, "data"), "--listen", `127.0.0.1:${port}`];
+  const server = spawn(LAUNCHER, ["server", ...settings, "--credentials", join(folder, "servers/solo")]);
+  const exited = once(server, "exit");
+  test.after(async () => {
+    server.kill();
+    await exited;
+    await rm(folder, { recursive: true });
+  });
+  await new Promise((resolve) => server.stderr.on("data", (text) => String(text).includes("listens on") && resolve(0)));
+  const browser = await startBrowser();
+  test.after(() => browser.close());
+
+  await visit(browser, `https://127.0.0.1:${port + 1}`, async (page) => {
+    /** @param {string} token */
+    const signIn = async (token) => {
+      await page.getByLabel("Token").fill(token.trim());
+      await page.getByRole("button", { name: "Open the console" }).click();
+    };
+    await signIn("gu€ssed");
+    await page.getByText("not issued for this cluster").waitFor();
+    await signIn(writer);
+    await page.getByText("no admin right").waitFor();
+    assert.equal(await page.locator("main").textContent(), "");
+    await signIn(await readFile(join(folder, "admin.token"), "utf8"));
+    await page.getByText("Healthy · 1 server").waitFor();
+    assert.deepEqual(await page.context().cookies(), []);
+  });
+});
