@@ -7,6 +7,7 @@ import static dev.tidelock.automaton.Colouring.PENDING;
 
 import dev.tidelock.model.Value;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ final class Flow {
     /** The node at which the last conflict arose. */
     int conflictNode = Circuit.NONE;
 
+    /** For each terminal, one that it is known to need. So the sources of a barrier do not each walk all of it. */
+    private final int[] required;
+
     private boolean conflicted;
     private int conflict;
     private int spread;
@@ -44,6 +48,7 @@ final class Flow {
         this.circuit = circuit;
         this.view = view;
         colouring = new Colouring(circuit);
+        required = IntStream.range(0, circuit.terminals).toArray();
         rules = new RuleFiring(this, ages);
     }
 
@@ -85,13 +90,33 @@ final class Flow {
         conflicted = false;
     }
 
-    /** Whether the terminal can take part. If not, that is recorded as read. */
+    void learn(int source, int requiredTerminal) {
+        required[source] = requiredTerminal;
+    }
+
+    /** Whether the terminal can take part. If not, what stops it is recorded as read. */
     boolean usable(int terminal) {
-        if (view.usable(terminal)) {
-            return true;
+        int other = required[terminal];
+        if (!view.usable(terminal)) {
+            colouring.reads.add(terminal);
+            return false;
         }
-        colouring.reads.add(terminal);
-        return false;
+        if (other != terminal && !view.usable(other)) {
+            colouring.reads.add(other);
+            return false;
+        }
+        return true;
+    }
+
+    /** Requires that the node flows, and fails at once if its only writer is a source that cannot. */
+    void need(int node, int cause) {
+        int[] writers = circuit.writers[node];
+        int writer = writers.length == 1 ? circuit.atomOf[writers[0]] : circuit.terminals;
+        if (!colouring.flows(node) && writer < circuit.terminals && !usable(writer)) {
+            fail(cause, node);
+        } else {
+            colouring.need(node, cause);
+        }
     }
 
     /** Gives an idle origin or a pending atom its mode. */
@@ -177,7 +202,7 @@ final class Flow {
             case SYNC_DRAIN -> {
                 if (colouring.mode[atom] == IDLE) {
                     colouring.setMode(atom, 0, cause);
-                    colouring.need(circuit.nodeOf[circuit.otherWire(wire)], cause);
+                    need(circuit.nodeOf[circuit.otherWire(wire)], cause);
                 }
             }
             case ASYNC_DRAIN, PRIORITY_MERGER -> {

@@ -75,12 +75,27 @@ final class Judge {
         return true;
     }
 
+    /** Whether the rival uses only terminals that are as they seem. */
+    boolean rivalKnown() {
+        for (int change = 0; change < rivals.colouring.changes(); change++) {
+            int atom = rivals.colouring.drawnIn(change);
+            if (atom != Circuit.NONE && atom < circuit.terminals && !view.known(atom)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     boolean known(int terminal) {
         return view.known(terminal);
     }
 
+    boolean highMayFlow(int merger) {
+        return mayFlow(circuit.firstNode(merger), Circuit.NONE);
+    }
+
     private boolean mayPassOver(Colouring candidate, int merger, Leniency leniency) {
-        if (leniency != Leniency.WAIVER && !mayFlow(circuit.firstNode(merger), Circuit.NONE)) {
+        if (leniency != Leniency.WAIVER && !highMayFlow(merger)) {
             return true;
         }
         if (leniency == Leniency.NONE || (leniency == Leniency.REASONS && !hasReason(candidate, merger))) {

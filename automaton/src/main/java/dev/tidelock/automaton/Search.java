@@ -63,38 +63,72 @@ final class Search {
         return mayHaveStrays;
     }
 
+    /** A failure on one terminal alone, with no item or cell looked at, shows that the seed can never do without it. */
+    void learnFromFailure(int origin) {
+        IntSet reads = colouring.reads;
+        if (reads.size() == 1
+                && !gaveUp()
+                && origin < flow.circuit.terminals
+                && reads.get(0) < flow.circuit.terminals) {
+            flow.learn(origin, reads.get(0));
+        }
+    }
+
     /** Requires that this origin fires. */
     void seed(int origin) {
         seed.clear();
         seed.add(origin);
-        requireOneOf(seed);
+        push().forOrigins(seed, Circuit.NONE, Causes.NONE);
+        takeFirstAlternative();
     }
 
-    /** Requires that one of these idle origins fires. With none, the present candidate is given up. */
-    void requireOneOf(IntList origins) {
-        push().forOrigins(origins, Circuit.NONE, Causes.NONE);
+    /** Goes on from the present candidate to those that add one of these idle origins to it, and then to all others. */
+    void extendWithOneOf(IntList origins) {
+        suspectItems();
+        int cause = everyDecision();
+        push().forOrigins(origins, Circuit.NONE, cause);
         takeFirstAlternative();
+    }
+
+    /** The origin that was last added for its own sake rather than for a need, or none. */
+    int lastSeed() {
+        for (int level = depth; level > 0; level--) {
+            Decision decision = decisions.get(level - 1);
+            if (decision.amongOrigins() && decision.need == Circuit.NONE) {
+                return decision.atom;
+            }
+        }
+        return Circuit.NONE;
     }
 
     /** Gives up the present candidate, and every other that shares the decisions behind {@code cause}. */
     void reject(int cause) {
+        suspectItems();
+        flow.fail(cause, Circuit.NONE);
+    }
+
+    /** Gives up the present candidate alone. */
+    void reject() {
+        reject(everyDecision());
+    }
+
+    /** A candidate may be given up for a cause that another client's item would not meet. */
+    private void suspectItems() {
+        work += depth;
         for (int level = 1; level <= depth; level++) {
             Decision decision = decisions.get(level - 1);
             if (decision.amongOrigins() && decision.atom < colouring.inspected.length) {
                 colouring.inspect(decision.atom);
             }
         }
-        work += depth;
-        flow.fail(cause, Circuit.NONE);
     }
 
-    /** Gives up the present candidate alone. */
-    void reject() {
+    private int everyDecision() {
         int cause = Causes.NONE;
         for (int level = 1; level <= depth; level++) {
             cause = colouring.causes.union(cause, Causes.decision(level));
         }
-        reject(cause);
+        return cause;
     }
 
     /** Returns whether the colouring is now a candidate. If not, there is none left. */

@@ -1,39 +1,43 @@
 package dev.tidelock.automaton;
 
+import dev.tidelock.automaton.Judge.Leniency;
 import dev.tidelock.model.Fragment;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds each step afresh: takes the longest-waiting seed, completes a candidate from it, and has that judged. */
 final class SearchAutomaton implements Automaton {
     private final Circuit circuit;
     private final Ends ends;
+    private final View view;
     private final Ages ages;
-    private final @Nullable Outlets outlets;
     private final Decision.Preferences preferences;
     private final Seeds seeds;
     private final Search search;
-    private final @Nullable Judge judge;
     private final Effects effects;
-    /** Ends, then the routers that they affect, and the origins of the last step. */
+    /** Ends, then the routers that they affect, and the seed of the last step. */
     private final IntSet changed;
-    /** Seeds whose candidates lost to a rival. A rival can vanish unannounced, so every call tries them again. */
-    private final IntSet overruled;
+
+    // Null in regions that have no use for them, which most are.
+    private final @Nullable Outlets outlets;
+    private final @Nullable Judge judge;
+    private final @Nullable Overruled overruled;
 
     SearchAutomaton(List<Fragment> fragments, Ends ends) {
         this.ends = ends;
         circuit = new Circuit(fragments);
-        View view = new View.Actual(circuit, ends);
+        view = new View.Actual(circuit, ends);
         ages = new Ages(circuit, ends);
-        boolean lossy = circuit.has(Kind.LOSSY);
-        outlets = lossy || circuit.has(Kind.ROUTER) ? new Outlets(circuit, view, ages) : null;
+        boolean contextual = circuit.has(Kind.LOSSY) || circuit.has(Kind.PRIORITY_MERGER);
+        outlets = (contextual || circuit.has(Kind.ROUTER)) ? new Outlets(circuit, view, ages) : null;
         preferences = new Decision.Preferences(ages, outlets, new int[circuit.atoms]);
-        seeds = new Seeds(circuit, view, ages, outlets);
+        judge = contextual ? new Judge(circuit, ends, preferences) : null;
+        overruled = (judge == null || outlets == null) ? null : new Overruled(circuit, judge, outlets);
+        seeds = new Seeds(circuit, ages, this::open);
         search = new Search(circuit, view, preferences, true);
-        judge = lossy || circuit.has(Kind.PRIORITY_MERGER) ? new Judge(circuit, ends, preferences) : null;
         effects = new Effects(circuit);
         changed = new IntSet(circuit.atoms);
-        overruled = new IntSet(circuit.atoms);
         for (int atom = 0; atom < circuit.atoms; atom++) {
             if (circuit.originates(atom)) {
                 changed.add(atom);
@@ -49,15 +53,12 @@ final class SearchAutomaton implements Automaton {
     @Override
     public boolean next(Step step) {
         takeInChanges();
-        for (int seed = seeds.poll(); seed != Circuit.NONE; seed = seeds.poll()) {
-            if (searchFrom(seed, step)) {
-                changed.add(seed);
-                return fired(step);
-            }
+        boolean impatient = overruled != null && overruled.resume(seeds);
+        if (searchAll(impatient ? Leniency.REASONS : Leniency.NONE, step) || retry(step)) {
+            recordService(step);
+            return true;
         }
-        if (overruled.size() > 0 && judge != null && breakStalemate(judge, step)) {
-            return fired(step);
-        }
+        search.reset();
         step.clear();
         return false;
     }
@@ -65,6 +66,14 @@ final class SearchAutomaton implements Automaton {
     @Override
     public List<Obstacle> explain(int end) {
         return new Explainer(circuit, ends).explain(end);
+    }
+
+    private boolean open(int gate) {
+        return switch (circuit.kind[gate]) {
+            case ROUTER -> Objects.requireNonNull(outlets).first(gate) != Circuit.NONE;
+            case PRIORITY_MERGER -> Objects.requireNonNull(overruled).lowMayFlow(gate);
+            default -> view.usable(gate);
+        };
     }
 
     private void takeInChanges() {
@@ -79,14 +88,42 @@ final class SearchAutomaton implements Automaton {
             seeds.changed(atom);
         }
         changed.clear();
-        for (int i = 0; i < overruled.size(); i++) {
-            seeds.add(overruled.get(i));
-        }
-        overruled.clear();
     }
 
-    private boolean searchFrom(int seed, Step step) {
+    private boolean searchAll(Leniency leniency, Step step) {
+        for (int seed = seeds.poll(); seed != Circuit.NONE; seed = seeds.poll()) {
+            if (searchFrom(seed, leniency, step)) {
+                changed.add(seed);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Candidates may exist though none was allowed. While something is uncertain, only a reason can change that. */
+    private boolean retry(Step step) {
+        if (judge == null || overruled == null || !overruled.contested()) {
+            return false;
+        }
+        boolean allKnown = judge.allKnown();
+        if (!allKnown && !overruled.outranked()) {
+            return false;
+        }
+        overruled.releaseAll(seeds);
+        if (searchAll(Leniency.REASONS, step)) {
+            return true;
+        }
+        if (allKnown && new Stalemate(search, judge, effects).resolve(overruled.loose, step)) {
+            addReasons(judge, step);
+            return true;
+        }
+        return false;
+    }
+
+    private boolean searchFrom(int seed, Leniency leniency, Step step) {
         Colouring candidate = search.colouring;
+        int objections = 0;
+        int objector = Circuit.NONE;
         search.reset();
         search.seed(seed);
         while (search.solve()) {
@@ -94,19 +131,29 @@ final class SearchAutomaton implements Automaton {
                 search.reject();
                 continue;
             }
-            if (judge == null || candidate.failure != null) {
+            if (judge == null || overruled == null || candidate.failure != null) {
                 return true;
             }
-            int objection = judge.objection(candidate, Judge.Leniency.NONE);
+            int objection = judge.objection(candidate, leniency);
             if (objection == Circuit.NONE) {
                 addReasons(judge, step);
                 return true;
             }
-            overruled.add(seed);
+            overruled.noteRival(objection);
+            objections += objection == objector ? 0 : 1;
+            objector = objection;
             search.reject(candidate.atomCause[objection]);
         }
-        if (!overruled.contains(seed)) {
+        if (overruled == null || objections == 0) {
+            search.learnFromFailure(seed);
             seeds.park(seed, candidate.reads);
+        } else if (objections == 1
+                && leniency == Leniency.NONE
+                && circuit.kind[objector] == Kind.PRIORITY_MERGER
+                && candidate.reads.size() == (candidate.reads.contains(seed) ? 1 : 0)) {
+            overruled.queue(seed, objector, seeds);
+        } else {
+            overruled.loose.add(seed);
         }
         return false;
     }
@@ -128,35 +175,6 @@ final class SearchAutomaton implements Automaton {
         }
     }
 
-    /**
-     * Every candidate tried was ruled out, which takes opposed priorities or an uncertain end. Priorities are waived
-     * only if they rule out every candidate, and so never while anything is uncertain.
-     */
-    private boolean breakStalemate(Judge verdict, Step step) {
-        return verdict.allKnown()
-                && (retryOverruled(verdict, Judge.Leniency.REASONS, step)
-                        || retryOverruled(verdict, Judge.Leniency.WAIVER, step));
-    }
-
-    /** Tries every connected candidate of the overruled seeds. */
-    private boolean retryOverruled(Judge verdict, Judge.Leniency leniency, Step step) {
-        for (int i = 0; i < overruled.size(); i++) {
-            search.reset();
-            search.seed(overruled.get(i));
-            while (search.solve()) {
-                if (search.colouring.failure == null
-                        && !Strays.in(circuit, search.colouring)
-                        && describe(step)
-                        && verdict.objection(search.colouring, leniency) == Circuit.NONE) {
-                    addReasons(verdict, step);
-                    return true;
-                }
-                search.reject();
-            }
-        }
-        return false;
-    }
-
     private void markUsed(Step step) {
         for (int use = 0; use < step.uses(); use++) {
             changed.add(step.end(use));
@@ -164,7 +182,7 @@ final class SearchAutomaton implements Automaton {
     }
 
     /** Sends to the back of their queues those that the step has served. */
-    private boolean fired(Step step) {
+    private void recordService(Step step) {
         markUsed(step);
         Colouring candidate = search.colouring;
         for (int change = 0; change < candidate.changes(); change++) {
@@ -189,6 +207,5 @@ final class SearchAutomaton implements Automaton {
             }
         }
         search.reset();
-        return true;
     }
 }

@@ -1,19 +1,18 @@
 package dev.tidelock.automaton;
 
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The origins from which a step is worth seeking, longest-waiting first. One that fails sleeps until something that its
  * search read has changed.
  *
- * <p>Those that one shut gate (an end that is not ready, or a blocked router) stops queue behind it, and only their
+ * <p>Those that one shut gate (an end that is not ready, a blocked router, a priority) stops queue behind it, and only their
  * first competes while it is open. So one take wakes one of a thousand writers.
  */
 final class Seeds {
-    private final Circuit circuit;
-    private final View view;
     private final Ages ages;
-    private final @Nullable Outlets outlets;
+    private final IntPredicate open;
     // Queue g holds the seeds behind gate g, and queue `main` the others and the open gates. Gate g is entry main + g.
     private final Queues queues;
     private final int main;
@@ -21,11 +20,9 @@ final class Seeds {
     private final @Nullable IntList[] watchers;
     private final int[] epoch;
 
-    Seeds(Circuit circuit, View view, Ages ages, @Nullable Outlets outlets) {
-        this.circuit = circuit;
-        this.view = view;
+    Seeds(Circuit circuit, Ages ages, IntPredicate open) {
         this.ages = ages;
-        this.outlets = outlets;
+        this.open = open;
         main = circuit.atoms;
         queues = new Queues(main + 1, 2 * main);
         watchers = new IntList[main];
@@ -65,7 +62,7 @@ final class Seeds {
     /** Removes and returns the seed whose turn it is, or none. */
     int poll() {
         for (int entry = queues.first(main); entry != Queues.NONE; entry = queues.first(main)) {
-            if (entry >= main && !open(entry - main)) {
+            if (entry >= main && !open.test(entry - main)) {
                 queues.remove(entry);
                 continue;
             }
@@ -87,8 +84,8 @@ final class Seeds {
     void park(int seed, IntSet reads) {
         if (reads.size() == (reads.contains(seed) ? 2 : 1)) {
             int gate = reads.get(reads.get(0) == seed ? 1 : 0);
-            if (!open(gate)) {
-                queues.put(gate, seed, queues.since(seed), ages.turn(seed));
+            if (!open.test(gate)) {
+                queue(seed, gate);
                 return;
             }
         }
@@ -97,8 +94,20 @@ final class Seeds {
         }
     }
 
-    private boolean open(int gate) {
-        return gate < circuit.terminals ? view.usable(gate) : outlets != null && outlets.first(gate) != Circuit.NONE;
+    /** Puts a seed that has just been polled behind a gate. */
+    void queue(int seed, int gate) {
+        queues.put(gate, seed, queues.since(seed), ages.turn(seed));
+    }
+
+    int behind(int gate) {
+        return queues.size(gate);
+    }
+
+    /** Makes all the seeds behind a gate compete, whether or not it is open. */
+    void release(int gate) {
+        while (behind(gate) > 0) {
+            add(queues.first(gate));
+        }
     }
 
     /** Lets the first seed behind the gate compete. */

@@ -87,6 +87,20 @@ class AutomatonTest {
     }
 
     @Test
+    void opposedPrioritiesDoNotWaitForTheRestOfTheirRegion() {
+        rig.add(PRIORITY, "a b", "x")
+                .add(PRIORITY, "b a", "y")
+                .add(SYNC, "x", "o")
+                .add(SYNC, "c", "o");
+        rig.ports("a b c", "o").request("a b");
+        int steps = 0;
+        while (rig.request("c o").fire().equals("c o=c")) {
+            assertThat(++steps).isLessThan(1000);
+        }
+        assertThat(rig.step.end(0)).isIn(rig.end("a"), rig.end("b"));
+    }
+
+    @Test
     void aLoopMakesNoValue() {
         rig.add(SYNC, "x", "y").add(SYNC, "y", "x").add(SYNC, "x", "b").ports("", "b");
         assertThat(rig.request("b").fire()).isEqualTo("idle");

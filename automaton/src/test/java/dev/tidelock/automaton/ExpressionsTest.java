@@ -1,12 +1,111 @@
 package dev.tidelock.automaton;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
+import dev.tidelock.model.Value;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ExpressionsTest {
     private static final List<String> VALUE = List.of("value");
+    private static final String CONSTANTS = "0 4 -4 4.0 4.5 0.0 -0.0 9007199254740993 9007199254740992.0 \"x\" \"\"";
+    private static final String CONTENTS = CONSTANTS + " 3 5 true false null [4] {} 1e400 99999999999999999999";
+
+    private static String apply(String expression, String item) throws ExpressionException {
+        return Expressions.compile(expression, VALUE).apply(Value.json(item)).toString();
+    }
+
+    @Test
+    void jsonGoesInAndComesOut() throws ExpressionException {
+        assertThat(apply("{'n': value.n * 2, 'half': value.x / 2.0, 'rest': [value.none, value.s + 'é']}", """
+                {"n": 2, "x": 4.0, "none": null, "s": "\\""}"""))
+                .isEqualTo("""
+                {"n":4,"half":2.0,"rest":[null,"\\"é"]}""");
+        assertThat(apply(
+                        "[value[0] == 1.0, value[1] > 2, value[2] == null, type(value[3]) == double]",
+                        "[1, 2.5, null, 99999999999999999999]"))
+                .isEqualTo("[true,true,true,true]");
+        assertThat(apply(
+                        "[timestamp(value) + duration('1h'), duration('1500ms'), b'ab', 3u]",
+                        "\"2020-01-01T00:00:00Z\""))
+                .isEqualTo("[\"2020-01-01T01:00:00Z\",\"1.5s\",\"YWI=\",3]");
+        assertThatThrownBy(() -> apply("value / 0.0", "1.0")).hasMessageContaining("JSON cannot hold");
+        assertThatThrownBy(() -> Expressions.compile("value", VALUE).holds(Value.NULL))
+                .hasMessageContaining("neither true nor false");
+    }
+
+    @Test
+    void costIsBounded() throws ExpressionException {
+        String numbers = "[" + "1,".repeat(4_999) + "1]";
+        assertThat(apply("size(value.map(n, n + 1))", numbers)).isEqualTo("5000");
+        assertThat(apply("value.contains('y')", '"' + "x".repeat(1 << 20) + '"'))
+                .isEqualTo("false");
+        assertThatThrownBy(() -> apply("value.all(a, value.all(b, a == b))", numbers))
+                .hasMessageContaining("teration");
+        for (String doubling : List.of(".map(a, a + a)", ".map(a, [a, a])")) {
+            assertThatThrownBy(() -> apply("size([value]" + doubling.repeat(40) + ") > 0 || true", "\"text\""))
+                    .hasMessageContaining(Meter.EXCEEDED);
+        }
+        assertThatThrownBy(() -> apply("value.all(a, value == value)", numbers)).hasMessageContaining(Meter.EXCEEDED);
+        assertThatThrownBy(() -> apply("value + value", '"' + "x".repeat(1 << 20) + '"'))
+                .hasMessageContaining("bytes");
+        assertThatThrownBy(() -> apply("value", "[".repeat(100_000) + "]".repeat(100_000)))
+                .hasMessageContaining("depth");
+    }
+
+    @Test
+    void theShortCutAgreesWithTheLibrary() {
+        Random random = new Random(1);
+        int answered = 0;
+        for (int i = 0; i < 500; i++) {
+            Expression expression = Expressions.compile(condition(random, 2), VALUE);
+            Comparisons.Test shortCut = Comparisons.of(expression.syntax());
+            for (int j = 0; j < 40; j++) {
+                String json = random.nextInt(20) == 0
+                        ? pick(random, CONTENTS)
+                        : "{\"a\":%s,\"%s\":%s}"
+                                .formatted(pick(random, CONTENTS), pick(random, "a b b b c"), pick(random, CONTENTS));
+                Value item = Value.json(json);
+                assertThat(outcome(() -> expression.holds(item)))
+                        .as("%s on %s", expression.text(), json)
+                        .isEqualTo(outcome(() -> expression.evaluate(Value.json(json))));
+                answered +=
+                        (shortCut != null && outcome(() -> shortCut.apply(item)).isPresent()) ? 1 : 0;
+            }
+        }
+        assertThat(answered).isGreaterThan(2_000);
+    }
+
+    private static Optional<Boolean> outcome(Callable<@Nullable Object> evaluation) {
+        try {
+            return evaluation.call() instanceof Boolean truth ? Optional.of(truth) : Optional.empty();
+        } catch (Exception e) {
+            assertThat(e).isInstanceOf(ExpressionException.class);
+            return Optional.empty();
+        }
+    }
+
+    private static String condition(Random random, int depth) {
+        String field = "value." + pick(random, "a b");
+        return switch (random.nextInt(depth == 0 ? 5 : 8)) {
+            case 0 -> field;
+            case 5 -> "!(" + condition(random, depth - 1) + ")";
+            case 6, 7 ->
+                "(" + condition(random, depth - 1) + pick(random, "&& ||") + condition(random, depth - 1) + ")";
+            default -> field + pick(random, "< <= > >= == !=") + pick(random, CONSTANTS);
+        };
+    }
+
+    private static String pick(Random random, String words) {
+        List<String> options = Splitter.on(' ').splitToList(words);
+        return options.get(random.nextInt(options.size()));
+    }
 
     @Test
     void namesWhatIsWrongWithAnExpression() {

@@ -1,0 +1,187 @@
+package dev.tidelock.sim.semantics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.automaton.Step;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.sim.semantics.World.Effect;
+import dev.tidelock.verify.reference.Reference;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The planner and the automaton against the reference semantics. */
+class AgreementTest {
+    private static final int CASES = 5_000;
+    private static final int ROUNDS = 12;
+    private static final int OTHER_WORLDS = 6;
+
+    private final Cases cases = new Cases();
+
+    @Test
+    void everyStepFiredIsAllowedAndOneFiresWheneverOneIs() {
+        cases.run(CASES, this::runWithEverythingKnown);
+        assertThat(cases.seen()).contains("cut", "step", "step with reasons", "idle", "refusal", "dead letter");
+    }
+
+    @Test
+    void aStepIsAllowedWhateverItDidNotRelyOn() {
+        cases.run(CASES, this::runWithDoubts);
+        assertThat(cases.seen()).contains("step", "step with reasons", "other world");
+    }
+
+    /** The automata live through the whole run, so a seed that they fail to wake shows as a missing step. */
+    private void runWithEverythingKnown(Connector connector, Random random) {
+        Deployment deployment = new Deployment(connector, random);
+        World world = new World(deployment, deployment.reference.initial(), List.of());
+        Map<Integer, Window> windows = new TreeMap<>();
+        for (var region : deployment.regions.entrySet()) {
+            windows.put(region.getKey(), new Window(region.getValue(), world));
+            cases.count(region.getValue().size() > 1 ? "cut" : "whole");
+        }
+        Step step = new Step();
+        for (int round = 0; round < ROUNDS; round++) {
+            for (Connector.Port port : connector.ports()) {
+                if (random.nextInt(round % 3 == 0 ? 1 : 3) == 0) {
+                    world = show(world.stirred(port, random), windows, -1, new BitSet());
+                }
+            }
+            for (var entry : windows.entrySet()) {
+                if (entry.getValue().automaton.next(step)) {
+                    Effect effect = checkAllowed(world, entry.getKey(), entry.getValue().ends, step);
+                    world = show(world.after(effect), windows, entry.getKey(), used(step));
+                } else {
+                    checkIdle(world, entry.getKey());
+                }
+            }
+        }
+    }
+
+    private static World show(World world, Map<Integer, Window> windows, int firedRegion, BitSet used) {
+        windows.forEach((region, window) -> window.show(world, region == firedRegion ? used : new BitSet()));
+        return world;
+    }
+
+    private void runWithDoubts(Connector connector, Random random) {
+        Deployment deployment = new Deployment(connector, random);
+        World world = new World(deployment, deployment.reference.initial(), List.of());
+        Step step = new Step();
+        for (int round = 0; round < ROUNDS / 2; round++) {
+            for (int i = 0; i < connector.ports().size() + 1; i++) {
+                world = world.disturbed(random);
+            }
+            for (var region : deployment.regions.entrySet()) {
+                Window window = doubtfulWindow(region.getValue(), world, random);
+                if (window.automaton.next(step)) {
+                    checkAllowed(world, region.getKey(), window.ends, step);
+                    checkOtherWorlds(world, region.getKey(), window, step, random);
+                }
+            }
+        }
+    }
+
+    private static Window doubtfulWindow(List<Fragment> all, World world, Random random) {
+        List<Fragment> fragments = new ArrayList<>(all);
+        Collections.shuffle(fragments, random);
+        Window window = new Window(
+                fragments.subList(random.nextInt(3) == 0 ? random.nextInt(all.size()) : 0, all.size()), world);
+        boolean doubts = random.nextBoolean();
+        for (int end = 0; doubts && end < window.ends.size(); end++) {
+            window.uncertain.set(end, random.nextInt(4) == 0);
+            window.hidden.set(end, window.uncertain.get(end) && random.nextBoolean());
+        }
+        return window;
+    }
+
+    private void checkOtherWorlds(World world, int region, Window window, Step step, Random random) {
+        BitSet relied = used(step);
+        for (int i = 0; i < step.reasons(); i++) {
+            assertThat(window.certain(step.reason(i)) && !relied.get(step.reason(i)))
+                    .as("a reason is certain, unused and given once")
+                    .isTrue();
+            relied.set(step.reason(i));
+        }
+        World other = world;
+        for (int i = 0; i < OTHER_WORLDS; i++) {
+            World next = other.disturbed(random);
+            if (relied.stream().allMatch(end -> alike(world, next, window.ends.get(end)))) {
+                other = next;
+                cases.count("other world");
+                checkAllowed(other, region, window.ends, step);
+            }
+        }
+    }
+
+    private static boolean alike(World world, World other, End end) {
+        return (end.lossy() || world.waiting(end) == other.waiting(end))
+                && world.offers(end).equals(other.offers(end));
+    }
+
+    private Effect checkAllowed(World world, int region, List<End> ends, Step step) {
+        Reference reference = world.deployment().reference;
+        Effect effect = world.effect(step, ends);
+        assertThat(used(step).cardinality()).isEqualTo(step.uses());
+        End first = ends.get(step.end(0));
+        End last = ends.get(step.end(step.uses() - 1));
+        if (step.refusal() != null) {
+            cases.count("refusal");
+            assertThat(effect.served().keySet()).as("%s", world).singleElement().matches(reference::mayFail);
+        } else if (last.kind() == End.Kind.PUSH && last.node() == End.NO_NODE) {
+            cases.count("dead letter");
+            assertThat(step.value(1)).isEqualTo(world.offers(first).getFirst());
+            if (first.kind() == End.Kind.POP) {
+                assertThat(reference.deadLetters(world.state()))
+                        .as("%s", world)
+                        .contains(world.deployment().buffer(first.name()));
+            }
+        } else {
+            cases.count(step.reasons() > 0 ? "step with reasons" : "step");
+            if (!allowed(world, region, true).contains(effect)) {
+                // Firings that share no wire may be one step only if none of them is allowed alone.
+                if (onlyNothing(allowed(world, region, true), world)
+                        && allowed(world, region, false).contains(effect)) {
+                    cases.count("firings that need each other");
+                    return effect;
+                }
+                throw new AssertionError(
+                        "fired %s%nin %s%nwhich allows %s".formatted(effect, world, allowed(world, region, true)));
+            }
+        }
+        return effect;
+    }
+
+    /** The automaton need not fire a step that has no effect at all. */
+    private void checkIdle(World world, int region) {
+        cases.count("idle");
+        List<Effect> connected = allowed(world, region, true);
+        if (!onlyNothing(connected, world)
+                || (connected.isEmpty() && !onlyNothing(allowed(world, region, false), world))) {
+            throw new AssertionError("idle in %s%nwhich allows %s".formatted(world, allowed(world, region, false)));
+        }
+    }
+
+    private static boolean onlyNothing(List<Effect> effects, World world) {
+        return effects.stream().allMatch(new Effect(Map.of(), world.state())::equals);
+    }
+
+    private static List<Effect> allowed(World world, int region, boolean connectedOnly) {
+        return world.deployment().reference.steps(world.state(), world.pending()).stream()
+                .filter(step -> step.region() == region && (step.connected() || !connectedOnly))
+                .map(step -> new Effect(step.served(), step.next()))
+                .toList();
+    }
+
+    private static BitSet used(Step step) {
+        BitSet used = new BitSet();
+        IntStream.range(0, step.uses()).forEach(use -> used.set(step.end(use)));
+        return used;
+    }
+}

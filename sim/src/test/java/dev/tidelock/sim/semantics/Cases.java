@@ -1,0 +1,62 @@
+package dev.tidelock.sim.semantics;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.verify.reference.RandomConnectors;
+import dev.tidelock.verify.reference.RandomConnectors.Feature;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+
+/** Runs a property on seeded random connectors. {@code -Dcases=N} sets how many, and {@code -DfirstSeed=N} the first. */
+final class Cases {
+    /** Mixes that are rich in context dependence, since among all features two priorities seldom meet. */
+    private static final List<Set<Feature>> MIXES = List.of(
+            EnumSet.allOf(Feature.class),
+            EnumSet.complementOf(EnumSet.of(Feature.FAILURES)),
+            EnumSet.of(Feature.PRIORITY, Feature.LOSSY, Feature.SYNC_DRAIN, Feature.ROUTER, Feature.CYCLES),
+            EnumSet.of(Feature.PRIORITY, Feature.FILTER, Feature.ASYNC_DRAIN, Feature.RULES),
+            EnumSet.of(Feature.RULES, Feature.LOSSY, Feature.SYNC_DRAIN, Feature.FILTER, Feature.CYCLES));
+
+    private final Map<String, Long> tally = new ConcurrentHashMap<>();
+
+    void run(long usualCases, BiConsumer<Connector, Random> property) {
+        Queue<AssertionError> failures = new ConcurrentLinkedQueue<>();
+        long first = Long.getLong("firstSeed", 0);
+        LongStream.range(first, first + Long.getLong("cases", usualCases))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        property.accept(
+                                RandomConnectors.generate(seed, 9, MIXES.get((int) (seed % MIXES.size()))),
+                                new Random(seed * 0x9E3779B97F4A7C15L));
+                    } catch (RuntimeException | AssertionError e) {
+                        failures.add(new AssertionError("seed " + seed + ": " + e.getMessage(), e));
+                    }
+                });
+        System.out.println(new TreeMap<>(tally) + ", " + failures.size() + " failed");
+        if (!failures.isEmpty()) {
+            // The shortest account is of the simplest connector.
+            throw Collections.min(
+                    failures,
+                    Comparator.comparingInt(failure -> failure.toString().length()));
+        }
+    }
+
+    void count(String event) {
+        tally.merge(event, 1L, Long::sum);
+    }
+
+    Set<String> seen() {
+        return tally.keySet();
+    }
+}

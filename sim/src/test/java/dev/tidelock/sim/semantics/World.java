@@ -1,0 +1,140 @@
+package dev.tidelock.sim.semantics;
+
+import dev.tidelock.automaton.Step;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.reference.Request;
+import dev.tidelock.verify.reference.State;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** A connector's state and waiting requests, oldest first, in the reference's terms. */
+record World(Deployment deployment, State state, List<Request> pending) {
+    private static final int MOST_CLIENTS = 2;
+
+    /** What can be seen of a step. */
+    record Effect(Map<Request, Value> served, State next) {}
+
+    List<Request> requests(String port) {
+        return pending.stream().filter(request -> request.port().equals(port)).toList();
+    }
+
+    /** Whether a sink really has room, or a source an item. */
+    boolean waiting(End end) {
+        return switch (end.kind()) {
+            case PUT, TAKE -> !requests(end.name()).isEmpty();
+            case POP -> !items(end).isEmpty();
+            case PUSH ->
+                end.node() == End.NO_NODE
+                        || items(end).size() < deployment.reference.wiring().capacity(deployment.buffer(end.name()));
+            case CELL -> true;
+        };
+    }
+
+    /** What a source offers, or a cell holds. */
+    List<Value> offers(End end) {
+        return switch (end.kind()) {
+            case PUT ->
+                requests(end.name()).stream()
+                        .map(request -> Objects.requireNonNull(request.value()))
+                        .toList();
+            case POP -> items(end).stream().limit(1).toList();
+            case CELL -> {
+                Value content = state.cells().get(deployment.cell(end.name()));
+                yield content == null ? List.of() : List.of(content);
+            }
+            case TAKE, PUSH -> List.of();
+        };
+    }
+
+    private List<Value> items(End end) {
+        return state.buffer(deployment.buffer(end.name()));
+    }
+
+    Effect effect(Step step, List<End> ends) {
+        Map<Request, Value> served = new HashMap<>();
+        State next = state;
+        for (int use = 0; use < step.uses(); use++) {
+            End end = ends.get(step.end(use));
+            Value value = step.value(use);
+            if (end.kind().sink() && (end.node() == End.NO_NODE || (end.lossy() && !waiting(end)))) {
+                continue;
+            }
+            if (end.kind() == End.Kind.CELL) {
+                State.Cell cell = deployment.cell(end.name());
+                next = next.withCell(cell.channel(), cell.index(), value);
+            } else if (end.kind().port()) {
+                served.put(requests(end.name()).get(step.choice(use)), Objects.requireNonNull(value));
+            } else if (end.kind() == End.Kind.POP) {
+                next = next.popped(deployment.buffer(end.name()));
+            } else {
+                next = next.pushed(deployment.buffer(end.name()), Objects.requireNonNull(value));
+            }
+        }
+        return new Effect(served, next);
+    }
+
+    World after(Effect effect) {
+        return new World(
+                deployment,
+                effect.next(),
+                pending.stream()
+                        .filter(request -> !effect.served().containsKey(request))
+                        .toList());
+    }
+
+    /** Adds or withdraws a request at the port. */
+    World stirred(Connector.Port port, Random random) {
+        List<Request> changed = new ArrayList<>(pending);
+        List<Request> present = requests(port.name());
+        if (!present.isEmpty() && (present.size() == MOST_CLIENTS || random.nextInt(3) == 0)) {
+            changed.remove(present.get(random.nextInt(present.size())));
+        } else if (present.isEmpty() || port.operation() == Operation.PUT) {
+            changed.add(new Request(
+                    port.name(), "c" + random.nextLong(), port.operation() == Operation.PUT ? item(random) : null));
+        }
+        return new World(deployment, state, changed);
+    }
+
+    /** Changes one port, buffer or cell at random, whether or not a step could. */
+    World disturbed(Random random) {
+        Connector connector = deployment.connector;
+        int channel = random.nextInt(connector.channels().size());
+        State changed = switch (connector.channels().get(channel).primitive()) {
+            case Primitive.Fifo fifo -> {
+                int size = state.buffer(channel).size();
+                yield (size == fifo.capacity() || (size > 0 && random.nextBoolean()))
+                        ? state.popped(channel)
+                        : state.pushed(channel, item(random));
+            }
+            case Primitive.Rules rules
+            when !rules.cells().isEmpty() ->
+                state.withCell(channel, random.nextInt(rules.cells().size()), content(random));
+            default -> null;
+        };
+        return (changed == null || random.nextBoolean())
+                ? stirred(connector.ports().get(random.nextInt(connector.ports().size())), random)
+                : new World(deployment, changed, pending);
+    }
+
+    private static @Nullable Value content(Random random) {
+        return random.nextInt(3) == 0 ? null : item(random);
+    }
+
+    private static Value item(Random random) {
+        return Value.json(Integer.toString(random.nextInt(7) - 1));
+    }
+
+    @Override
+    public String toString() {
+        return deployment + "\n" + state + "\n" + pending;
+    }
+}
