@@ -18,6 +18,9 @@ public final class Item {
         /** How many of those the search has yet to fire, and how many copies are in buffers and cells. */
         int outstanding;
 
+        /** A guess at when it has to be through the buffers. */
+        long neededNs = Long.MAX_VALUE;
+
         boolean initial;
 
         /** Whether it can only have come from one put. */

@@ -52,32 +52,7 @@ final class Options {
         IntStream.range(0, wiring.portCount())
                 .filter(port -> !schedule.unsureClients(port).isEmpty())
                 .forEach(port -> unsureRegions.set(wiring.region(wiring.portNode(port))));
-        // Where fill is a reason to lose, only the order of the answers is a good guess.
-        boolean fillMatters = layout.regions.stream().anyMatch(region -> region.contextual() && !region.stateless());
-        boolean byTakes = !fillMatters && foresight.hasLanes();
-        urgency = Comparator.<Firing>comparingInt(firing -> fillMatters ? 0 : reluctance(firing))
-                .thenComparingLong(firing -> byTakes ? firstTakenNs(firing) : 0)
-                .thenComparingLong(firing -> firing.latestNs);
-    }
-
-    /** Items that enter a lane in the order in which they are taken do not hold each other up. */
-    private static long firstTakenNs(Firing firing) {
-        long firstNs = Long.MAX_VALUE;
-        for (Op op : firing.ops) {
-            for (Op take :
-                    op.client.puts && op.item().ledger().unique() ? op.item().ledger().takes : List.<Op>of()) {
-                firstNs = take.step().equals(firing) ? firstNs : Math.min(firstNs, take.answeredNs);
-            }
-        }
-        return firstNs;
-    }
-
-    /** Takes make room, so they come first. An item that nobody took would block those behind it, so it comes last. */
-    private static int reluctance(Firing firing) {
-        return firing.ops.stream()
-                .mapToInt(op -> !op.client.puts ? 0 : op.item().ledger().takes.isEmpty() ? 2 : 1)
-                .max()
-                .orElseThrow();
+        urgency = Urgency.order(layout, schedule, foresight);
     }
 
     /**
@@ -183,7 +158,7 @@ final class Options {
         return moves;
     }
 
-    /** Unrelated moves may share an instant, and one may then be the other's reason to lose or to take a low input. */
+    /** Unrelated moves may share an instant. One may then be the other's reason to lose or to take a low input, or may take that reason away just too late. */
     private List<List<Move>> together(int region) {
         List<Move> moves = new ArrayList<>(hidden(region));
         schedule.due(region).forEach(firing -> moves.addAll(visible(firing, true)));
@@ -192,7 +167,7 @@ final class Options {
                 moves.stream().map(move -> context.parts(move.wires())).toList();
         List<List<Integer>> sets = new ArrayList<>();
         for (int first = 0; first < moves.size(); first++) {
-            if (context.objection(List.of(moves.get(first))).isPresent()) {
+            if (moves.get(first).dependsOnContext()) {
                 sets.add(List.of(first));
             }
         }
@@ -227,8 +202,11 @@ final class Options {
                 moves.add(aside);
             }
         }
-        boolean needsClients = region.foreseeable && region.popped.isEmpty() && !unsureRegions.get(number);
-        return needsClients || collect(purpose, number, null, true, moves, limit);
+        boolean nothingToMove = region.foreseeable
+                && (region.popped.isEmpty()
+                        ? !unsureRegions.get(number)
+                        : store.head(region.popped.getFirst()) == null);
+        return nothingToMove || collect(purpose, number, null, true, moves, limit);
     }
 
     /** Adds the viable moves that stand for a step, or the hidden ones. Returns whether those were all. */
