@@ -147,7 +147,8 @@ final class Writer {
                     outcome.step(),
                     sentNanos,
                     nowNanos);
-            long waitedMicros = (nowNanos - dueNanos) / 1_000;
+            // A relay may pass on a leftover item before the run begins.
+            long waitedMicros = Math.max(0, nowNanos - dueNanos) / 1_000;
             stage.progress().put(waitedMicros);
             if (timeline.isMeasured(dueNanos)) {
                 tally.putWaits.recordValue(waitedMicros);

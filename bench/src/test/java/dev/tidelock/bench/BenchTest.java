@@ -10,6 +10,7 @@ import dev.tidelock.client.Payload;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.fake.FakeCluster;
 import dev.tidelock.model.Json;
+import dev.tidelock.verify.HistoryChecker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +67,9 @@ class BenchTest {
                 .toIterable()
                 .containsExactlyInAnyOrder(
                         "op", "port", "client", "seq", "value", "sentNs", "answeredNs", "outcome", "step");
+        HistoryChecker checker = new HistoryChecker(Bench.connectors(workload));
+        checker.read(history);
+        assertThat(checker.check().violations()).isEmpty();
     }
 
     @Test
