@@ -51,8 +51,16 @@ class WorkloadFileTest {
 
     @Test
     void readsAFileSavedOnWindows() throws IOException {
-        Path file = write("\ufeff# Größe\r\ndeploy:\r\n  - {name: c, connector: c.treo, copies: 2}\r\n"
-                + "load:\r\n  - put: c-*/in\r\n    share: 1\r\n    fields: {port: [Göteborg]}\r\nrate: 7\r\n");
+        Path file = write("\ufeff" + """
+                # Größe
+                deploy:
+                  - {name: c, connector: c.treo, copies: 2}
+                load:
+                  - put: c-*/in
+                    share: 1
+                    fields: {port: [Göteborg]}
+                rate: 7
+                """.replace("\n", "\r\n"));
 
         Workload workload = WorkloadFile.read(file);
 
