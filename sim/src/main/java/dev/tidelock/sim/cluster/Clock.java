@@ -1,0 +1,38 @@
+package dev.tidelock.sim.cluster;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** Simulated time, and everything that is due to happen. */
+final class Clock {
+    static final long MILLISECOND = 1_000_000;
+
+    private record Event(long nanos, long order, Runnable work) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
+    private long nanos;
+    private long order;
+
+    long nanos() {
+        return nanos;
+    }
+
+    void at(long dueNanos, Runnable work) {
+        events.add(new Event(Math.max(nanos, dueNanos), order++, work));
+    }
+
+    void after(long delayNanos, Runnable work) {
+        at(nanos + delayNanos, work);
+    }
+
+    void runFor(long durationNanos) {
+        long endNanos = nanos + durationNanos;
+        while (!events.isEmpty() && events.peek().nanos() <= endNanos) {
+            Event event = events.remove();
+            nanos = event.nanos();
+            event.work().run();
+        }
+        nanos = endNanos;
+    }
+}

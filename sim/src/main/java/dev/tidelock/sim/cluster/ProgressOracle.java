@@ -1,0 +1,180 @@
+package dev.tidelock.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.Automaton;
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.Step;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks, with a view that no shard has, for a step that is enabled within shards that reach each other. It reads saved
+ * state and what clients are waiting for, and counts whatever a round in doubt holds as unavailable.
+ */
+final class ProgressOracle {
+    private final World world;
+    private final Map<Integer, PartStore> parts = new TreeMap<>();
+    private final Set<String> inDoubt = new HashSet<>();
+
+    ProgressOracle(World world, Set<Integer> side) {
+        this.world = world;
+        for (int shard : side) {
+            PartStore part = requireNonNull(world.shards.get(shard)).saved().part(World.DEPLOYMENT);
+            parts.put(shard, part);
+            for (Effect.Prepare share : part.prepared()) {
+                share.holds()
+                        .forEach(held -> inDoubt.add(
+                                part.ends().get(held.use().end()).end().name()));
+            }
+        }
+    }
+
+    boolean hasRoundInDoubt() {
+        return !inDoubt.isEmpty();
+    }
+
+    /** The ends of each enabled step that is found, one for each connected group of a region's fragments. */
+    List<List<End>> enabledSteps() {
+        List<List<End>> enabled = new ArrayList<>();
+        Set<Fragment> seen = new HashSet<>();
+        for (PartStore part : parts.values()) {
+            for (Fragment fragment : part.part().fragments()) {
+                if (seen.add(fragment)) {
+                    List<Fragment> group = connectedTo(fragment, seen);
+                    State state = new State(group);
+                    Step step = new Step();
+                    if (Automaton.of(group, state).next(step)) {
+                        enabled.add(IntStream.range(0, step.uses())
+                                .mapToObj(use -> state.ends.get(step.end(use)).end())
+                                .toList());
+                    }
+                }
+            }
+        }
+        return enabled;
+    }
+
+    private List<Fragment> connectedTo(Fragment first, Set<Fragment> seen) {
+        List<Fragment> group = new ArrayList<>(List.of(first));
+        for (int next = 0; next < group.size(); next++) {
+            for (Cut cut : group.get(next).cuts()) {
+                PartStore neighbour = parts.get(cut.neighbour());
+                if (neighbour != null) {
+                    neighbour.part().fragments().stream()
+                            .filter(fragment -> fragment.region() == first.region() && seen.add(fragment))
+                            .forEach(group::add);
+                }
+            }
+        }
+        return group;
+    }
+
+    private Optional<EndStore> stored(int shard, End.Kind kind, String name) {
+        return Optional.ofNullable(parts.get(shard)).stream()
+                .flatMap(part -> part.ends().stream())
+                .filter(stored ->
+                        stored.end().kind() == kind && stored.end().name().equals(name))
+                .findFirst();
+    }
+
+    private Buffer buffer(End end) {
+        return parts.values().stream()
+                .flatMap(part -> part.part().buffers().stream())
+                .filter(buffer -> buffer.name().equals(end.name()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private boolean hasRoom(EndStore push) {
+        Buffer buffer = buffer(push.end());
+        return stored(buffer.readerShard(), End.Kind.POP, buffer.name())
+                .filter(pop -> push.items().end() - pop.items().start() < buffer.capacity())
+                .isPresent();
+    }
+
+    /** Items that a reachable writing half has saved are as good as here. */
+    private @Nullable Value head(EndStore pop) {
+        long index = pop.items().start();
+        return pop.items().size() > 0
+                ? pop.items().at(index)
+                : stored(
+                                buffer(pop.end()).writerShard(),
+                                End.Kind.PUSH,
+                                pop.end().name())
+                        .filter(push -> push.items().end() > index)
+                        .map(push -> push.items().at(index))
+                        .orElse(null);
+    }
+
+    private final class State implements Ends {
+        final List<EndStore> ends = new ArrayList<>();
+
+        State(List<Fragment> fragments) {
+            for (Fragment fragment : fragments) {
+                fragment.ends()
+                        .forEach(end -> ends.add(
+                                stored(fragment.shard(), end.kind(), end.name()).orElseThrow()));
+            }
+        }
+
+        @Override
+        public boolean ready(int index) {
+            EndStore stored = ends.get(index);
+            return certain(index)
+                    && (stored.end().lossy()
+                            || switch (stored.end().kind()) {
+                                case PUT, TAKE -> !waiting(stored.end()).isEmpty();
+                                case PUSH -> hasRoom(stored);
+                                case POP -> head(stored) != null;
+                                case CELL -> true;
+                            });
+        }
+
+        @Override
+        public boolean certain(int index) {
+            return !inDoubt.contains(ends.get(index).end().name());
+        }
+
+        @Override
+        public long since(int index) {
+            return ends.get(index).end().kind().port() ? 0 : 1;
+        }
+
+        @Override
+        public @Nullable Value item(int index, int choice) {
+            EndStore stored = ends.get(index);
+            if (stored.end().kind() == End.Kind.POP) {
+                return choice == 0 ? head(stored) : null;
+            }
+            List<Client> clients = waiting(stored.end());
+            return choice < clients.size() ? clients.get(choice).firstWaitingItem() : null;
+        }
+
+        @Override
+        public @Nullable Value cell(int index) {
+            return ends.get(index).content();
+        }
+
+        private List<Client> waiting(End port) {
+            return world.clients.stream()
+                    .filter(client -> client.port.name().equals(port.name()) && client.isWaiting())
+                    .toList();
+        }
+    }
+}

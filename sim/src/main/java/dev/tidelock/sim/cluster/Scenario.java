@@ -1,0 +1,82 @@
+package dev.tidelock.sim.cluster;
+
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Planner;
+import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.treo.Treo;
+import dev.tidelock.verify.reference.RandomConnectors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A connector and a random placement of it. Items are distinct positive integers. */
+record Scenario(Connector connector, Plan plan) {
+    /** Shapes that chance would seldom build, in which rounds meet, cross and depend on each other. */
+    private static final List<Connector> SHAPES = Stream.of(
+                    "(in, x, y, z, w) { sync(in, x) sync(in, y) sync(in, z) fifo<3>(in, w) }",
+                    "(a, b, c, d, out) { sync(a, l) sync(b, l) sync(c, r) sync(d, r) sync(l, out) sync(r, out) }",
+                    "(a, b, c) { syncdrain(a, b) sync(a, c) fifo1(b, c) }",
+                    "(a, b, x, y) { sync(a, m) sync(b, n) syncdrain(m, n) sync(m, y) sync(n, x) }",
+                    "(in, x, y, z) { xrouter(in, l, m, r) sync(l, x) fifo<2>(m, y) sync(r, z) }",
+                    "(in, x, y, z) { lossy(in, x) lossy(in, m) sync(m, y) sync(m, z) }",
+                    "(in, out) { lossy(in, m) fifo1(m, n) sync(n, out) }",
+                    "(hi, lo, out) { fifo1(hi, h) sync(lo, l) prioritymerger(h, l, m) sync(m, out) }",
+                    "(a, b, out) { sync(a, m) sync(b, m) filter<\"value % 3 == 0\">(m, n) sync(n, out) }",
+                    "(a, b, out) { sync(a, m) sync(b, m) variable(m, n) sync(n, out) }",
+                    "(a, b, out) { fifo<2>(a, m) fifo<2>(b, m) fifo1(m, n) fifo<3>(n, out) }",
+                    "(a, b, c) { xrouter(a, al, ar) xrouter(b, bl, br) xrouter(c, cl, cr)"
+                            + " syncdrain(ar, bl) syncdrain(br, cl) syncdrain(cr, al) }",
+                    "(a, b, x, y) { xrouter(a, al, ar) xrouter(b, bl, br) sync(al, x) sync(bl, y) syncdrain(ar, br) }",
+                    "(a, b, x, y) { sync(a, x) sync(b, y) syncdrain(a, t) syncdrain(b, u)"
+                            + " fifo1(t, u) fifofull<0>(u, t) }")
+            .map(Scenario::compile)
+            .toList();
+
+    static Scenario draw(SplittableRandom random) {
+        Connector connector = random.nextInt(3) == 0
+                ? SHAPES.get(random.nextInt(SHAPES.size()))
+                : RandomConnectors.generate(random.nextLong());
+        List<ShardSlot> slots = IntStream.range(0, 2 + random.nextInt(5))
+                .mapToObj(id -> new ShardSlot(id, "s" + id, "m" + id, false, 0))
+                .toList();
+        List<PlacementRule> rules = connector.nodes().stream()
+                .filter(node -> !node.contains("/") && random.nextInt(5) > 0)
+                .map(node -> new PlacementRule(node, "s" + random.nextInt(slots.size()), null, false))
+                .toList();
+        return new Scenario(connector, Planner.plan(World.NAME, World.DEPLOYMENT, connector, rules, slots));
+    }
+
+    /** The connector's own ports, and the one for dead letters if it has that. */
+    List<Connector.Port> ports() {
+        List<Connector.Port> ports = new ArrayList<>(connector.ports());
+        if (plan.portShards().containsKey(Connector.DEAD_LETTER)) {
+            ports.add(new Connector.Port(Connector.DEAD_LETTER, End.NO_NODE, Operation.TAKE));
+        }
+        return ports;
+    }
+
+    private static Connector compile(String definition) {
+        StringBuilder text = new StringBuilder();
+        for (String component : List.of(
+                "sync",
+                "syncdrain",
+                "lossy",
+                "fifo",
+                "fifo1",
+                "fifofull",
+                "xrouter",
+                "prioritymerger",
+                "filter",
+                "variable")) {
+            text.append("import reo.").append(component).append(";\n");
+        }
+        return Treo.compileText("shape", text + "shape" + definition, Map.of());
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tidelock.sim.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tidelock.model.End;
+import dev.tidelock.verify.Findings;
+import dev.tidelock.verify.HistoryChecker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * One seeded run of the real engine on a random connector and placement: faults under load, then a lasting partition,
+ * then calm. The clients' history must be one that the semantics allows, and enabled steps must fire on both sides of
+ * the partition and after it. A seed replays exactly.
+ */
+public final class Simulation {
+    private static final long SECOND = 1000 * Clock.MILLISECOND;
+
+    /** Promise 5 gives a part 2 s to run again. */
+    private static final long SETTLE_NANOS = 2 * SECOND;
+
+    /**
+     * What a run that broke no promise did.
+     *
+     * @param digest equal in two runs only if they went alike
+     * @param decided whether the history checker settled everything
+     */
+    public record Summary(long digest, boolean decided, Map<String, Long> counters) {}
+
+    private final SplittableRandom random;
+    private final Scenario scenario;
+    private final World world;
+
+    private Simulation(long seed) {
+        random = new SplittableRandom(seed);
+        scenario = Scenario.draw(random.split());
+        world = new World(scenario, random.split());
+    }
+
+    /** Throws, naming the seed, if a promise or an invariant is broken. */
+    public static Summary run(long seed) {
+        Simulation simulation = new Simulation(seed);
+        try {
+            return simulation.run();
+        } catch (RuntimeException e) {
+            throw new AssertionError(
+                    "seed " + seed + " fails; replay it with -Dsim.first=" + seed + " -Dsim.seeds=1\n"
+                            + simulation.world.plan.parts(),
+                    e);
+        }
+    }
+
+    private Summary run() {
+        Nemesis nemesis = new Nemesis(world, random.split());
+        issueOperations(20);
+        world.clock.runFor(SECOND + random.nextLong(SECOND));
+        nemesis.stop();
+        world.timeoutsAllowed = false;
+
+        issueOperations(8);
+        world.clock.runFor(random.nextLong(SECOND / 5));
+        checkProgress(nemesis.partition());
+
+        world.network.heal();
+        issueOperations(4);
+        checkProgress(List.of(world.shards.keySet()));
+
+        world.clients.forEach(Client::finish);
+        HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector()));
+        world.history.forEach(checker::add);
+        Findings findings = checker.check();
+        checkState(findings.violations().isEmpty(), "%s", findings.violations());
+        return new Summary(
+                31 * world.network.digest() + world.history.toString().hashCode(), findings.clean(), world.counters());
+    }
+
+    private void issueOperations(int most) {
+        world.clients.forEach(client -> client.issue(random.nextInt(most + 1)));
+    }
+
+    /** Waits until clients have heard nothing for a while. No step may be enabled all through that time. */
+    private void checkProgress(List<Set<Integer>> sides) {
+        world.clock.runFor(SETTLE_NANOS);
+        long settled;
+        long steps;
+        List<List<End>> stuck;
+        do {
+            settled = world.settled;
+            steps = steps();
+            stuck = new ArrayList<>(enabledSteps(sides));
+            for (int look = 0; look < 4 && !stuck.isEmpty(); look++) {
+                world.clock.runFor(SETTLE_NANOS / 4);
+                stuck.retainAll(enabledSteps(sides));
+            }
+        } while (world.settled != settled);
+        if (steps() != steps) {
+            // A connector that moves by itself for ever is only at fault if it leaves a port waiting.
+            stuck.removeIf(ends -> ends.stream().noneMatch(end -> end.kind().port() && !end.lossy()));
+        }
+        checkState(stuck.isEmpty(), "enabled among %s, but not fired: %s", sides, stuck);
+        if (sides.size() == 1 && new ProgressOracle(world, sides.getFirst()).hasRoundInDoubt()) {
+            world.clock.runFor(SETTLE_NANOS);
+            checkState(
+                    steps() != steps || !new ProgressOracle(world, sides.getFirst()).hasRoundInDoubt(),
+                    "a round stays in doubt after healing");
+        }
+    }
+
+    private List<List<End>> enabledSteps(List<Set<Integer>> sides) {
+        return sides.stream()
+                .flatMap(side -> new ProgressOracle(world, side).enabledSteps().stream())
+                .toList();
+    }
+
+    private long steps() {
+        return world.counters().getOrDefault("steps", 0L);
+    }
+}
