@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
             "  tidelock server --id a1 --site a --data /var/lib/tidelock --listen 10.0.1.5:7400 \\",
             "      --seeds 10.0.1.5:7402,10.0.2.5:7402,10.0.3.5:7402 --credentials /etc/tidelock/a1"
         },
-        description = "Off loopback it needs --credentials, which `tidelock credentials init` makes.")
+        description =
+                "Off loopback it needs --credentials, which `tidelock credentials init` makes. It runs until a signal stops it, or exits with 0 once it has been removed from its cluster.")
 final class ServerCommand implements Callable<Integer> {
     @Option(names = "--id", required = true, paramLabel = "ID", description = "The server's name, for good.")
     String id;
@@ -93,11 +94,10 @@ final class ServerCommand implements Callable<Integer> {
     String proxy;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         TidelockServer server = start();
         Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
-        // Only a signal ends a server.
-        Thread.currentThread().join();
+        Output.note("Stopping: " + server.stopped().join());
         return 0;
     }
 

@@ -49,6 +49,12 @@ final class Daemon {
         return child.isPresent();
     }
 
+    /** A server exits with 0 only on learning that it was removed from its cluster. */
+    boolean wasRemoved() {
+        return child.filter(process -> !process.isAlive() && process.exitValue() == 0)
+                .isPresent();
+    }
+
     /** The process, unless it has ended; a pid that the system has since given to another program does not count. */
     Optional<ProcessHandle> running() {
         if (child.isPresent()) {

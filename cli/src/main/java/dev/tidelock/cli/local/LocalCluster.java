@@ -113,15 +113,16 @@ public final class LocalCluster {
     }
 
     private void startMissing(Consumer<String> progress) throws IOException, InterruptedException {
-        List<Daemon> missing =
-                daemons().stream().filter(daemon -> daemon.running().isEmpty()).toList();
+        List<Daemon> missing = daemons().stream()
+                .filter(daemon -> daemon.running().isEmpty() && !daemon.wasRemoved())
+                .toList();
         for (Daemon daemon : missing) {
             daemon.requireFreePorts();
         }
         folder.save(layout);
         if (!missing.isEmpty()) {
-            progress.accept("Starting "
-                    + missing.stream().map(daemon -> daemon.name).collect(Collectors.joining(", ")) + "...");
+            progress.accept(
+                    "Starting " + missing.stream().map(daemon -> daemon.name).collect(Collectors.joining(" ")) + "...");
         }
         try {
             for (Daemon daemon : missing) {
@@ -137,7 +138,8 @@ public final class LocalCluster {
         int cores = Runtime.getRuntime().availableProcessors();
         Duration limit = Duration.ofSeconds(60 + 12L * layout.servers() / cores);
         Duration nextProgress = PROGRESS_EVERY;
-        Readiness readiness = new Readiness(layout, !folder.blocked().isEmpty());
+        Readiness readiness = new Readiness(
+                layout, !folder.blocked().isEmpty(), index -> servers.get(index).wasRemoved());
         long startNanos = System.nanoTime();
         for (Optional<String> wait = readiness.waitingFor(); wait.isPresent(); wait = readiness.waitingFor()) {
             requireAllRunning(progress);
@@ -152,11 +154,15 @@ public final class LocalCluster {
             }
             Thread.sleep(POLL_EVERY);
         }
+        servers.stream()
+                .filter(Daemon::wasRemoved)
+                .forEach(server -> progress.accept(server.name
+                        + " was removed from the cluster, and stays down until its data folder is emptied."));
     }
 
     private void requireAllRunning(Consumer<String> progress) throws IOException, InterruptedException {
         for (Daemon daemon : daemons()) {
-            if (daemon.running().isPresent()) {
+            if (daemon.running().isPresent() || daemon.wasRemoved()) {
                 continue;
             }
             if (daemon.startedHere()) {

@@ -4,6 +4,7 @@ import dev.tidelock.cluster.api.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** Finds what a starting cluster still waits for. It remembers what was ready, and asks only about the rest. */
 final class Readiness {
@@ -11,12 +12,14 @@ final class Readiness {
 
     private final Layout layout;
     private final boolean partitioned;
+    private final IntPredicate removed;
     private boolean proxyReady;
     private int serversReady;
     private Optional<Long> servingSinceNanos = Optional.empty();
 
     /** Across a partition a server may never become ready, so then it only has to listen. */
-    Readiness(Layout layout, boolean partitioned) {
+    Readiness(Layout layout, boolean partitioned, IntPredicate removed) {
+        this.removed = removed;
         this.layout = layout;
         this.partitioned = partitioned;
         proxyReady = !layout.proxied();
@@ -28,18 +31,20 @@ final class Readiness {
             return Optional.of("the proxy to listen");
         }
         while (serversReady < layout.servers()
-                && Probe.get(layout.http(serversReady) + (partitioned ? "/healthz" : "/readyz"))) {
+                && (removed.test(serversReady)
+                        || Probe.get(layout.http(serversReady) + (partitioned ? "/healthz" : "/readyz")))) {
             serversReady++;
         }
         if (partitioned && serversReady == layout.servers()) {
             return Optional.empty();
         }
-        Optional<Status.Reply> status = Probe.status(layout.http(0));
+        int asked = layout.indexes().filter(removed.negate()).findFirst().orElse(0);
+        Optional<Status.Reply> status = Probe.status(layout.http(asked));
         if (serversReady < layout.servers()) {
             return Optional.of(Layout.id(serversReady) + " to be ready"
                     + status.map(this::causes).orElse(""));
         }
-        return status.isEmpty() ? Optional.of(Layout.id(0) + " to answer") : waitingFor(status.get());
+        return status.isEmpty() ? Optional.of(Layout.id(asked) + " to answer") : waitingFor(status.get());
     }
 
     private Optional<String> waitingFor(Status.Reply status) {

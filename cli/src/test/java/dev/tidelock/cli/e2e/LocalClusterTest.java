@@ -109,6 +109,8 @@ class LocalClusterTest {
         cli.ok("remove", "s2");
         assertThat(cli.ok("status", "--json").json().path("servers").findValuesAsText("id"))
                 .containsExactlyInAnyOrder("s1", "s3", "s4");
+        cli.ok("down", "--dir", folder);
+        assertThat(cli.ok("up", "--dir", folder).err()).contains("s2 was removed");
         assertThat(cli.ok("take", "queue/out").lines()).containsExactly("1");
     }
 

@@ -101,5 +101,6 @@ class OfflineCommandsTest {
         launch.environment().put("LC_ALL", "C");
         assertThat(launch.start().waitFor()).isEqualTo(2);
         assertThat(Files.readString(folder.resolve("output"))).contains("'café'");
+        Files.delete(link);
     }
 }
