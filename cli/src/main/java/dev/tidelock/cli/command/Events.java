@@ -50,6 +50,10 @@ final class Events implements Callback, AutoCloseable {
     Events(Tidelock cluster, PortSession session) {
         this.cluster = cluster;
         this.session = session;
+    }
+
+    /** Makes Ctrl-C cancel what waits and let the command report it. Otherwise the process just ends. */
+    void endOnSignal() {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             end();
             var _ = Uninterruptibles.awaitUninterruptibly(handled, SIGNAL_PATIENCE);

@@ -43,6 +43,11 @@ final class PutCommand implements Callable<Integer> {
         try (Tidelock cluster = options.connect()) {
             PortWriter writer = options.writer(cluster, port, value != null);
             try (Events events = new Events(cluster, writer)) {
+                // Cancelling would refuse a numbered stream's waiting lines for good, and running it again would skip
+                // them.
+                if (value != null || options.seq == null) {
+                    events.endOnSignal();
+                }
                 return value == null ? new PutStream(writer, events, options).run() : putOne(writer, events, value);
             }
         }

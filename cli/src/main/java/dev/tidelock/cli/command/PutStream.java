@@ -51,7 +51,10 @@ final class PutStream {
         Output.note(Output.count(completed, "put") + " completed"
                 + (refused > 0 ? ", " + refused + " refused" : "")
                 + (unknown > 0 ? ", " + unknown + " unknown" : "")
-                + (settledEarlier > 0 ? ", " + settledEarlier + " skipped as settled by an earlier run" : "")
+                + (settledEarlier > 0
+                        ? ", " + settledEarlier
+                                + " skipped because an earlier run completed them or reported them refused"
+                        : "")
                 + (inputEnded ? "." : ". Nothing after line " + linesSent + " was sent."));
         if (unknown > 0) {
             Output.note("  Repeating it with the same input is safe: " + repeat);

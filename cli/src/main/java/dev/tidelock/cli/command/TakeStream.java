@@ -53,6 +53,7 @@ final class TakeStream {
     }
 
     int run() throws InterruptedException {
+        events.endOnSignal();
         ask(options.timeout);
         for (Events.Event event = events.next(); !(event instanceof Events.Ended); event = events.next()) {
             asked--;

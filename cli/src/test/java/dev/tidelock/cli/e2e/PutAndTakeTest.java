@@ -106,6 +106,21 @@ class PutAndTakeTest {
     }
 
     @Test
+    void anInterruptedNumberedStreamLosesNoLineWhenRunAgain() {
+        deployQueue("resumed");
+        List<String> items = numbers(1_500);
+        Object[] put = {"put", "resumed/in", "--client", "import", "--seq", 1};
+        try (Running first = cli.start(put).feed(String.join("\n", items)).awaitErr("full")) {
+            assertThat(first.terminate().finish().exitCode()).isNotZero();
+        }
+        try (Running take = cli.start("take", "resumed/out", "--count", items.size())) {
+            cli.pipe(String.join("\n", items), put).exits(0);
+            assertThat(take.finish().exits(0).lines()).isEqualTo(items);
+        }
+        assertThat(drain("resumed")).isEmpty();
+    }
+
+    @Test
     void anItemThatCannotBeWrittenStaysInTheCluster() throws IOException, InterruptedException {
         deployQueue("pipe");
         Process take = cli.launch("take", "pipe/out", "--follow");
