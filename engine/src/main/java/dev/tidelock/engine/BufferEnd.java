@@ -73,6 +73,16 @@ final class BufferEnd extends OwnEnd {
                 && !(kind() == End.Kind.PUSH && isOverLimit());
     }
 
+    /** Credit that is on its way. Without it, every place would idle for the length of a round before it is filled. */
+    @Override
+    long expectedRoom() {
+        return reserved > 0
+                        && buffer.capacity() >= 2 * Round.MOST_STEPS_ON_CREDIT
+                        && half instanceof BufferHalf.Writing writing
+                ? writing.recentCredit
+                : 0;
+    }
+
     @Override
     boolean isOverLimit() {
         return store.items().bytes() > Limits.BUFFER_BYTES;

@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.End;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One half of a buffer that is split between two shards. Items are numbered, so that each is handed over exactly once,
@@ -49,6 +50,11 @@ abstract sealed class BufferHalf {
     static final class Writing extends BufferHalf {
         private static final long BYTES_IN_FLIGHT = 8L << 20;
 
+        private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+        /** Places granted lately. While the reader keeps up, as many more are on their way. */
+        long recentCredit;
+
         private long saved;
         private long sent;
         private boolean heard;
@@ -80,8 +86,13 @@ abstract sealed class BufferHalf {
             if (!heard) {
                 heard = true;
                 sent = credit.getReceived();
+            } else if (end.reserved > 0 && credit.getLimit() > end.credit) {
+                long granted = credit.getLimit() - end.credit;
+                recentCredit += granted;
+                context.timers.after(RECENT_NANOS, () -> recentCredit -= granted);
             }
             end.credit = credit.getLimit();
+            end.region.decider.reconsider();
             end.lane.refresh();
             end.region.part.noteActivity();
             sendSaved();

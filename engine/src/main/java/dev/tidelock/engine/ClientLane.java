@@ -115,7 +115,7 @@ final class ClientLane extends Lane {
                 refresh();
                 part.noteActivity();
             }
-            session.tell(caller -> caller.doneSaved(seq));
+            session.tell(false, caller -> caller.doneSaved(seq));
         }
     }
 

@@ -11,9 +11,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** What everything in one engine shares: the time, the journal, the links, and the stages of a turn. */
 final class Context {
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final int LINGERING_BYTES = 64 << 10;
+
     final Chain self;
     final Journal journal;
     final Links links;
@@ -36,6 +40,8 @@ final class Context {
 
     private final Map<Counter, long[]> counts = new EnumMap<>(Counter.class);
     private List<Runnable> afterCommit = new ArrayList<>();
+    private boolean recordIsUrgent;
+    private long lingerUntilNanos = Long.MAX_VALUE;
     private long tickets;
     private long rounds;
     long nowNanos;
@@ -62,10 +68,30 @@ final class Context {
 
     /** Runs once everything that this engine has done so far is committed. Whatever states an outcome waits here. */
     void afterCommit(Runnable work) {
-        afterCommit.add(work);
+        afterCommit(true, work);
     }
 
+    /** What is not urgent waits a little for a record that is cut anyway, since each costs three fsyncs. */
+    void afterCommit(boolean urgent, Runnable work) {
+        afterCommit.add(work);
+        recordIsUrgent |= urgent;
+    }
+
+    /** When the next record should be cut; never, if there is nothing to save. */
+    long recordDueNanos() {
+        if (recordIsUrgent || journal.size() > LINGERING_BYTES) {
+            return nowNanos;
+        }
+        if (!afterCommit.isEmpty() || !journal.isEmpty()) {
+            lingerUntilNanos = Math.min(lingerUntilNanos, nowNanos + LINGER_NANOS);
+        }
+        return lingerUntilNanos;
+    }
+
+    /** Takes the work that waits for the record that is being cut. */
     List<Runnable> takeAfterCommit() {
+        recordIsUrgent = false;
+        lingerUntilNanos = Long.MAX_VALUE;
         List<Runnable> taken = afterCommit;
         afterCommit = new ArrayList<>();
         return taken;
@@ -76,8 +102,6 @@ final class Context {
                 && sweeping.isEmpty()
                 && reporting.isEmpty()
                 && closing.isEmpty()
-                && afterCommit.isEmpty()
-                && journal.isEmpty()
                 && !timers.hasUnstarted());
     }
 

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class Decider {
     private static final int STEPS_IN_FLIGHT = 16_384;
     private static final long BYTES_IN_FLIGHT = 8L << 20;
+    /** Every hop pays for every round, so rounds on long routes are spaced, by a small part of the time that they take. */
+    private static final int LONG_ROUTE_HOPS = 8;
+
+    private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(125);
+    private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** A lost link ends a round much sooner. This is for a voter that is connected but cannot commit. */
@@ -34,6 +39,7 @@ final class Decider {
     private final Chore closeRounds;
     private final Chore watch;
     private boolean mayDecide;
+    private boolean pausing;
     private int stepsInFlight;
     private long bytesInFlight;
 
@@ -45,7 +51,7 @@ final class Decider {
     }
 
     boolean hasRoom() {
-        return stepsInFlight < STEPS_IN_FLIGHT && bytesInFlight < BYTES_IN_FLIGHT;
+        return !pausing && stepsInFlight < STEPS_IN_FLIGHT && bytesInFlight < BYTES_IN_FLIGHT;
     }
 
     @Nullable
@@ -109,6 +115,12 @@ final class Decider {
                 .forEach(round -> cut(round, 0));
     }
 
+    /** Something that a round may be waiting for has changed. */
+    void reconsider() {
+        mayDecide = true;
+        region.schedule();
+    }
+
     void giveUp() {
         undecided.values().forEach(round -> cut(round, 0));
         decideReadyRounds();
@@ -130,7 +142,7 @@ final class Decider {
     }
 
     private boolean isReady(Round round) {
-        boolean ready = round.yetToVote.isEmpty();
+        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom();
         for (Round predecessor : round.predecessors) {
             ready &= predecessor.decided;
             if (predecessor.decided && predecessor.isCutShort() && round.prefix > 0) {
@@ -162,9 +174,8 @@ final class Decider {
 
     /** Commits the prefix, cutting it where a reserved take has gone meanwhile. Returns how many holds that used. */
     private int commitSteps(Round round) {
-        round.prefix = Math.min(round.prefix, round.steps);
         int first = 0;
-        for (int place = 0; place < round.prefix; place++) {
+        for (int place = 0; place < Math.min(round.prefix, round.steps); place++) {
             int past = first;
             while (past < round.holds.size() && round.holds.get(past).step() == place) {
                 past++;
@@ -232,21 +243,38 @@ final class Decider {
 
     private void cut(Round round, int prefix) {
         round.prefix = Math.min(round.prefix, prefix);
-        mayDecide = true;
-        region.schedule();
+        reconsider();
     }
 
     private void closeRounds() {
         region.planner.forgetOpenRounds();
+        int hops = 0;
         for (Round round : opened) {
             region.relay.forward(round.close());
+            if (round.shares.isEmpty()) {
+                reconsider();
+            }
+            for (Piece piece : round.yetToVote) {
+                hops = Math.max(hops, piece.route.size() - 1);
+            }
         }
         opened.clear();
+        if (hops >= LONG_ROUTE_HOPS) {
+            pausing = true;
+            context.timers.after(hops * PAUSE_NANOS_PER_HOP, () -> {
+                pausing = false;
+                region.schedule();
+            });
+        }
     }
 
     private void watch() {
         for (Round round : undecided.values()) {
             long ageNanos = context.nowNanos - round.startNanos;
+            if (ageNanos > ROOM_WAIT_NANOS && !round.expectedRoom.isEmpty()) {
+                round.expectedRoom.clear();
+                reconsider();
+            }
             if (ageNanos > GIVE_UP_NANOS) {
                 cut(round, 0);
             } else if (round.reservesRoom

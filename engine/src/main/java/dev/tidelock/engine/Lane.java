@@ -27,7 +27,7 @@ abstract class Lane {
 
     private long free;
 
-    // Kept by the region's offers: the parent has a source's items below this index.
+    // Kept by the region's offers: the parent knows of the positions below this index.
     long offered = Long.MIN_VALUE;
     boolean unreported;
 

@@ -66,16 +66,15 @@ final class Leader implements Engine {
         context.timers.start(nowNanos);
         List<Turn.Frame> frames = new ArrayList<>();
         context.links.flush(nowNanos, (shard, bytes) -> frames.add(new Turn.Frame(shard, bytes)));
-        List<Runnable> afterCommit = context.takeAfterCommit();
-        boolean nothingToSave = afterCommit.isEmpty() && context.journal.isEmpty();
-        return new Result(frames, nothingToSave ? null : context.journal.finishRecord(), afterCommit);
+        return context.recordDueNanos() <= nowNanos
+                ? new Result(frames, context.journal.finishRecord(), context.takeAfterCommit())
+                : new Result(frames, null, List.of());
     }
 
     @Override
     public long nextTurnNanos() {
-        return context.hasWork()
-                ? context.nowNanos
-                : context.links.dueNanos(context.timers.dueNanos(context.nowNanos + LONGEST_SLEEP_NANOS));
+        long latestNanos = Math.min(context.recordDueNanos(), context.nowNanos + LONGEST_SLEEP_NANOS);
+        return context.hasWork() ? context.nowNanos : context.links.dueNanos(context.timers.dueNanos(latestNanos));
     }
 
     @Override

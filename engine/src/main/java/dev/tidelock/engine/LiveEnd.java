@@ -50,6 +50,7 @@ abstract class LiveEnd {
     final List<Lane> unreportedLanes = new ArrayList<>(0);
     boolean unreported;
     boolean busy;
+    boolean offeredBlocked;
     boolean contentUnreported;
 
     private final List<Lane> brokenLanes = new ArrayList<>(0);
@@ -111,8 +112,18 @@ abstract class LiveEnd {
         return (holder == null || holder.equals(chain)) && !isBlocked();
     }
 
+    /** Whether rounds count on all the places that are free. */
+    boolean isOverbooked() {
+        return reserved > 0 && free <= reserved;
+    }
+
+    /** Places that are likely to be free by the time that a round begun now is decided. */
+    long expectedRoom() {
+        return 0;
+    }
+
     boolean isReadyFor(Chain chain) {
-        return (free > reserved || definition.lossy() || kind() == End.Kind.CELL) && admits(chain);
+        return (free + expectedRoom() > reserved || definition.lossy() || kind() == End.Kind.CELL) && admits(chain);
     }
 
     /** Sums up all that the automaton can read here, so that a fragment can check a reason that was read in a mirror. */

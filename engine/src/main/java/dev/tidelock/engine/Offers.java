@@ -13,6 +13,7 @@ import java.util.List;
  */
 final class Offers {
     private static final int ITEMS_PER_LANE = 4096;
+    private static final int AMPLE_ROOM = 32;
     private static final long BYTES_PER_LANE = 4L << 20;
 
     private final Region region;
@@ -20,6 +21,9 @@ final class Offers {
     private final List<LiveEnd> unreported = new ArrayList<>(0);
     private final List<Integer> withdrawn = new ArrayList<>(0);
     private boolean complete;
+
+    /** Whether the offer being made may enable a step. One that only confirms what steps have used can wait. */
+    private boolean urgent;
 
     Offers(Region region) {
         this.region = region;
@@ -65,6 +69,7 @@ final class Offers {
         int parent = region.tree.parent();
         Messages.Offer.Builder offer =
                 Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
+        urgent = complete || !withdrawn.isEmpty();
         for (Piece piece : region.subtree.pieces()) {
             if (!piece.offered && parent != Tree.NO_PARENT) {
                 offer.addSketches(
@@ -85,12 +90,13 @@ final class Offers {
         complete = false;
         if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
             region.tree.tell();
-            region.send(parent, Messages.Message.newBuilder().setOffer(offer));
+            region.send(parent, Messages.Message.newBuilder().setOffer(offer), urgent);
         }
     }
 
     private void reportWhole(Piece piece) {
         piece.offered = true;
+        urgent = true;
         for (LiveEnd end : piece.ends) {
             end.contentUnreported = true;
             report(end);
@@ -103,13 +109,15 @@ final class Offers {
         }
     }
 
-    private static Messages.EndOffer.Builder describe(LiveEnd end) {
+    private Messages.EndOffer.Builder describe(LiveEnd end) {
         Messages.EndOffer.Builder offer = Messages.EndOffer.newBuilder()
                 .setShard(end.piece.shard())
                 .setEnd(end.index)
                 .setBlocked(end.isBlocked())
                 .setCertain(end.isCertain())
                 .setBusy(end.busy);
+        urgent |= end.offeredBlocked != offer.getBlocked();
+        end.offeredBlocked = offer.getBlocked();
         end.busy = false;
         Chain owner = end.knownOwner();
         if (owner != null) {
@@ -118,6 +126,7 @@ final class Offers {
         if (end.kind() == End.Kind.CELL && end.contentUnreported) {
             end.contentUnreported = false;
             offer.setContentChanged(true);
+            urgent = true;
             Value content = end.settledContent();
             if (content != null) {
                 offer.setContent(Wire.item(content));
@@ -128,12 +137,15 @@ final class Offers {
         return offer;
     }
 
-    private static Messages.LaneOffer.Builder describe(Lane lane) {
+    private Messages.LaneOffer.Builder describe(Lane lane) {
         long position = lane.position();
         long limit = Math.max(position, lane.limit());
         Messages.LaneOffer.Builder offer =
                 Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
         if (!lane.end.kind().source()) {
+            long known = Math.clamp(lane.offered, position, limit);
+            urgent |= limit < lane.offered || (limit > known && known - position < AMPLE_ROOM + (limit - position) / 2);
+            lane.offered = limit;
             return offer.setLimit(limit);
         }
         long next = Math.clamp(lane.offered, position, limit);
@@ -141,6 +153,7 @@ final class Offers {
                 && Windows.admits(next - position, lane.item(next), BYTES_PER_LANE)) {
             offer.addItems(Wire.item(lane.item(next++)));
         }
+        urgent |= offer.getItemsCount() > 0;
         lane.offered = next;
         return offer.setLimit(next);
     }

@@ -42,7 +42,7 @@ final class Planner {
             for (int index = 0; index < step.uses() + step.reasons(); index++) {
                 LiveEnd end = end(view, index);
                 crossesCut |= !end.piece.isOwn();
-                followsRound |= end.isHeld();
+                followsRound |= end.isHeld() || end.isOverbooked();
                 if (index < step.uses()) {
                     servesPort |= end.kind().port() && end.first() != null;
                     end.busy = true;
@@ -109,16 +109,18 @@ final class Planner {
     private Round chooseRound(View view) {
         Set<Piece> involved = new HashSet<>();
         long latestHolder = 0;
+        boolean onCredit = false;
         for (int index = 0; index < step.uses() + step.reasons(); index++) {
             LiveEnd end = end(view, index);
             involved.add(end.piece);
+            onCredit |= end.isOverbooked();
             latestHolder = end.isHeld() ? Math.max(latestHolder, end.lastRound) : latestHolder;
         }
         Round round = region.decider.undecided(latestHolder);
         if (round == null || !round.open) {
             round = openRounds.get(involved);
         }
-        if (round == null || !round.hasRoom() || round.id.number() < latestHolder) {
+        if (round == null || !round.hasRoom(onCredit) || round.id.number() < latestHolder) {
             round = region.decider.open();
             openRounds.put(involved, round);
         }

@@ -138,7 +138,11 @@ final class PortSession implements Session {
     }
 
     void tell(Consumer<Caller> message) {
-        context.afterCommit(() -> {
+        tell(true, message);
+    }
+
+    void tell(boolean urgent, Consumer<Caller> message) {
+        context.afterCommit(urgent, () -> {
             if (!closed) {
                 message.accept(caller);
             }

@@ -73,9 +73,14 @@ final class Region {
     }
 
     void send(int neighbour, Messages.Message.Builder message) {
+        send(neighbour, message, true);
+    }
+
+    void send(int neighbour, Messages.Message.Builder message, boolean urgent) {
         context.links.send(
                 neighbour,
-                message.setDeployment(part.deployment()).setRegion(id).build());
+                message.setDeployment(part.deployment()).setRegion(id).build(),
+                urgent);
     }
 
     void receive(int neighbour, Messages.Message message) {

@@ -47,8 +47,11 @@ final class Relay {
     void forward(Messages.Notice notice) {
         List<Integer> route = notice.getRouteList();
         if (route.getLast() != shard) {
+            // Nothing waits for the acknowledgement of a whole run.
+            boolean urgent =
+                    notice.getKind() != Messages.Notice.Kind.ACKNOWLEDGEMENT || notice.getPrefix() != Round.WHOLE;
             region.context.closing.add(() ->
-                    region.send(nextHop(route), Messages.Message.newBuilder().setNotice(notice)));
+                    region.send(nextHop(route), Messages.Message.newBuilder().setNotice(notice), urgent));
             return;
         }
         RoundId round = Wire.roundId(region.id, notice.getRound());
@@ -71,7 +74,7 @@ final class Relay {
     /** Items that none of the shares gets are left blank, which keeps the numbers of the others. */
     private static Messages.Prepare narrow(Messages.Prepare prepare, List<Messages.Share> shares) {
         boolean[] needed = new boolean[prepare.getItemsCount() + 1];
-        shares.forEach(share -> share.getNeedsList().forEach(need -> needed[need.getItem()] = true));
+        shares.forEach(share -> Wire.needs(share).forEach(need -> needed[need.getItem()] = true));
         Messages.Prepare.Builder narrowed =
                 Messages.Prepare.newBuilder().setRound(prepare.getRound()).addAllShares(shares);
         for (int index = 0; index < prepare.getItemsCount(); index++) {

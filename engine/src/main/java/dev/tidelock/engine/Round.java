@@ -5,6 +5,7 @@ import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +15,12 @@ import java.util.Set;
 
 /** A run of steps that this shard is to decide. It is open for more steps until the end of the turn. */
 final class Round {
+    /** The prefix that is all of a run, however long. */
+    static final int WHOLE = Integer.MAX_VALUE;
+
+    /** A round that waits for places must be short, or they could never all be free at once. */
+    static final int MOST_STEPS_ON_CREDIT = 64;
+
     private static final int MOST_STEPS = 4096;
     private static final int MOST_BYTES = 1 << 20;
 
@@ -26,17 +33,20 @@ final class Round {
     /** Earlier rounds that hold some of the same ends. This one is void unless they commit in full. */
     final Set<Round> predecessors = new LinkedHashSet<>();
 
-    final Map<Piece, Messages.Share.Builder> shares = new LinkedHashMap<>();
+    final Map<Piece, Messages.Needs.Builder> shares = new LinkedHashMap<>();
     final Set<Piece> yetToVote = new LinkedHashSet<>();
     int steps;
     long bytes;
 
     /** The shortest prefix that anyone has voted for. */
-    int prefix = Integer.MAX_VALUE;
+    int prefix = WHOLE;
 
     boolean open = true;
     boolean decided;
     boolean reservesRoom;
+
+    /** How many places it needs at each sink that had none free when a step was planned. */
+    final Map<LiveEnd, Integer> expectedRoom = new HashMap<>(0);
 
     /** It has given up its reservations, so that a silent voter keeps nobody else from a sink. */
     boolean overdue;
@@ -49,8 +59,13 @@ final class Round {
         this.startNanos = startNanos;
     }
 
-    boolean hasRoom() {
-        return open && steps < MOST_STEPS && bytes < MOST_BYTES;
+    boolean hasRoom(boolean onCredit) {
+        return open && steps < (onCredit ? MOST_STEPS_ON_CREDIT : MOST_STEPS) && bytes < MOST_BYTES;
+    }
+
+    /** Whether it should wait for places that it counted on. */
+    boolean lacksRoom() {
+        return expectedRoom.entrySet().stream().anyMatch(need -> need.getKey().free < need.getValue());
     }
 
     boolean isCutShort() {
@@ -60,19 +75,28 @@ final class Round {
     void add(Hold hold) {
         LiveEnd end = hold.end();
         if (!end.piece.isOwn()) {
-            shares.computeIfAbsent(
-                            end.piece, piece -> Messages.Share.newBuilder().addAllRoute(piece.route))
+            shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
                     .addNeeds(need(hold));
         }
-        reservesRoom |= hold.role() == Hold.Role.ROOM;
+        if (hold.role() == Hold.Role.ROOM) {
+            reservesRoom = true;
+            if (end.isOverbooked()) {
+                expectedRoom.put(end, 0);
+            }
+        }
         holds.add(hold);
         end.acquire(hold, Chain.of(id), id.number());
     }
 
     Messages.Prepare close() {
         open = false;
+        if (!expectedRoom.isEmpty()) {
+            holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
+        }
         yetToVote.addAll(shares.keySet());
-        shares.values().forEach(prepare::addShares);
+        shares.forEach((piece, needs) -> prepare.addShares(Messages.Share.newBuilder()
+                .addAllRoute(piece.route)
+                .setNeeds(needs.build().toByteString())));
         return prepare.setRound(Wire.round(id)).build();
     }
 

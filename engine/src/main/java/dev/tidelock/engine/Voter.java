@@ -56,7 +56,7 @@ final class Voter {
             return;
         }
         Share share = new Share(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
-        int prefix = holdLongestPrefix(share, new Needs(region, round, items), wanted.getNeedsList());
+        int prefix = holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
         Runnable vote = () -> region.relay.send(
                 Messages.Notice.Kind.VOTE, round, share.record.route().reversed(), prefix);
         if (share.holds.isEmpty()) {
@@ -100,7 +100,7 @@ final class Voter {
     void decided(RoundId round, int prefix, List<Integer> routeBack) {
         Share share = inDoubt.get(round);
         if (share == null) {
-            acknowledge(round, routeBack);
+            acknowledge(round, prefix, routeBack);
         } else if (share.decisionRoute == null) {
             share.prefix = prefix;
             share.decisionRoute = routeBack;
@@ -138,7 +138,7 @@ final class Voter {
                 step.clear();
             }
         }
-        return Integer.MAX_VALUE;
+        return Round.WHOLE;
     }
 
     private static void acquire(Share share, Hold hold) {
@@ -171,12 +171,14 @@ final class Voter {
             hold.end().release(hold, happened);
         }
         region.part.noteActivity();
-        acknowledge(round, routeBack);
+        acknowledge(round, share.prefix, routeBack);
         return true;
     }
 
-    private void acknowledge(RoundId round, List<Integer> routeBack) {
-        context.afterCommit(() -> region.relay.send(Messages.Notice.Kind.ACKNOWLEDGEMENT, round, routeBack, 0));
+    private void acknowledge(RoundId round, int prefix, List<Integer> routeBack) {
+        context.afterCommit(
+                prefix != Round.WHOLE,
+                () -> region.relay.send(Messages.Notice.Kind.ACKNOWLEDGEMENT, round, routeBack, prefix));
     }
 
     /** Asks along the way that the prepare came, and along the tree too if that now leads another way. */

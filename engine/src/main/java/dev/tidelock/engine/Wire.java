@@ -1,8 +1,12 @@
 package dev.tidelock.engine;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.model.Value;
+import java.io.UncheckedIOException;
+import java.util.List;
 
 /** Converts between the engine's types and those of its messages. */
 final class Wire {
@@ -15,8 +19,17 @@ final class Wire {
                 .build();
     }
 
+    /** The bytes are copied, or an item in a buffer would keep its whole frame alive. */
     static Value value(Messages.Item item) {
-        return new Value(item.getData(), item.getOpaque());
+        return new Value(UnsafeByteOperations.unsafeWrap(item.getData().toByteArray()), item.getOpaque());
+    }
+
+    static List<Messages.Need> needs(Messages.Share share) {
+        try {
+            return Messages.Needs.parseFrom(share.getNeeds()).getNeedsList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static Messages.Round round(RoundId id) {

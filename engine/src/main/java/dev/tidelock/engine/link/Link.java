@@ -14,6 +14,7 @@ final class Link {
     private static final int VERSION = 1;
     private static final int FRAME_BYTES = 1 << 20;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private final Links links;
@@ -24,23 +25,25 @@ final class Link {
     private long sent;
     private long received;
     private boolean up;
+    private boolean urgent;
     private long heardNanos;
-    private long heartbeatDueNanos;
+    private long frameDueNanos;
 
     Link(Links links, int peer, long nowNanos) {
         this.links = links;
         this.peer = peer;
         this.own = links.newEpoch();
-        this.heartbeatDueNanos = nowNanos;
+        this.frameDueNanos = nowNanos;
     }
 
     long dueNanos() {
-        return heartbeatDueNanos;
+        return frameDueNanos;
     }
 
-    void send(Messages.Message message) {
+    void send(Messages.Message message, boolean urgentMessage) {
         if (up) {
             outbox.add(message);
+            urgent |= urgentMessage;
         }
     }
 
@@ -75,10 +78,12 @@ final class Link {
     }
 
     void flush(long nowNanos, Links.Sender sender) {
-        if (outbox.isEmpty() && nowNanos - heartbeatDueNanos < 0) {
+        if (!urgent && nowNanos < frameDueNanos) {
+            frameDueNanos = outbox.isEmpty() ? frameDueNanos : Math.min(frameDueNanos, nowNanos + LINGER_NANOS);
             return;
         }
-        heartbeatDueNanos = nowNanos + HEARTBEAT_NANOS;
+        urgent = false;
+        frameDueNanos = nowNanos + HEARTBEAT_NANOS;
         int next = 0;
         do {
             Messages.Frame.Builder frame = Messages.Frame.newBuilder()
@@ -105,7 +110,7 @@ final class Link {
         sent = 0;
         received = 0;
         outbox.clear();
-        heartbeatDueNanos = nowNanos;
+        frameDueNanos = nowNanos;
         if (up) {
             up = false;
             links.listener().linkDown(peer);

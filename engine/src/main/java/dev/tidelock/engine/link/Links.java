@@ -1,8 +1,9 @@
 package dev.tidelock.engine.link;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import dev.tidelock.engine.proto.Messages;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,11 +47,15 @@ public final class Links {
         peers.forEach(peer -> links.computeIfAbsent(peer, absent -> new Link(this, peer, nowNanos)));
     }
 
-    /** Sends a message with the next frame, or drops it if the link is down. */
-    public void send(int peer, Messages.Message message) {
+    /**
+     * Sends a message with the next frame, or drops it if the link is down.
+     *
+     * @param urgent whether it is worth a frame of its own; if not, it waits a little for company
+     */
+    public void send(int peer, Messages.Message message, boolean urgent) {
         Link link = links.get(peer);
         if (link != null) {
-            link.send(message);
+            link.send(message, urgent);
         }
     }
 
@@ -74,7 +79,7 @@ public final class Links {
         links.values().forEach(link -> link.flush(nowNanos, sender));
     }
 
-    /** When a heartbeat is next due, or {@code latestNanos} if that is sooner. */
+    /** When a frame is next due, or {@code latestNanos} if that is sooner. */
     public long dueNanos(long latestNanos) {
         long dueNanos = latestNanos;
         for (Link link : links.values()) {
@@ -97,8 +102,10 @@ public final class Links {
 
     private static Messages.Frame parse(ByteString bytes) {
         try {
-            return Messages.Frame.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
+            CodedInputStream in = bytes.newCodedInput();
+            in.enableAliasing(true);
+            return Messages.Frame.parseFrom(in);
+        } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
