@@ -38,7 +38,7 @@ final class Arrival {
             requireWellFormed(piece);
             int bytes = piece.content().readableBytes();
             requireAtMost((long) body.size() + bytes);
-            if (bytes > 0 && !budget.tryHold(bytes)) {
+            if (!budget.tryGrow(body.size(), body.size() + bytes)) {
                 throw Failure.TOO_MANY.because("this server holds too many requests; send it again later");
             }
             body = body.concat(ByteString.copyFrom(piece.content().nioBuffer()));

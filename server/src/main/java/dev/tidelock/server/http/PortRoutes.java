@@ -29,7 +29,7 @@ final class PortRoutes {
     static final int BODY_BYTES = Limits.VALUE_BYTES / 2 * 3;
 
     private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
-    private static final long KEPT_PER_PAGE = 100;
+    private static final long KEPT_PER_PAGE = 20;
     private static final Map<String, Method> METHODS = Map.of(
             "put", new Method(Call::put, "seq", "done", "value", "valueBase64"),
             "take", new Method(Call::take, "seq", "done"),

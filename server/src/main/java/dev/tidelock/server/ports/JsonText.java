@@ -25,7 +25,7 @@ public final class JsonText {
         if (!text.isValidUtf8()) {
             return "it is not UTF-8";
         }
-        try (JsonParser parser = FACTORY.createParser(text.toByteArray())) {
+        try (JsonParser parser = FACTORY.createParser(text.newInput())) {
             if (parser.nextToken() == null) {
                 return "it is empty";
             }

@@ -1,0 +1,24 @@
+# The console
+
+## Problem
+
+It must draw connectors of up to 30,880 channels live, with no outside assets, and the Maven build must not need Node.js.
+
+## Choices
+
+- **Plain modules with JSDoc types**, checked by `tsc` and served as they stand. Nothing is generated or vendored.
+- **A canvas and a small layered layout**, whose passes are all linear or a sort. SVG would need an element for each channel,
+  and a layout library would have to be vendored; neither was measured. The layout does not route edges round nodes, so
+  token rings such as `berthing` have crossings.
+- **Instances are folded** above 48 nodes, one box for each shard so that no cut is hidden. `manifest` goes from 134
+  channels to six edges.
+- **Flow is inferred** from the counts that the engine already keeps at ports and buffers. Counting each channel would
+  cost every step, watched or not, and the compiler erases most of them. The price: parallel branches behind filters
+  all show as flowing.
+
+## What screenshots showed to be wrong
+
+- Fitting a 30,880-channel connector to the window gave a grey slab. A picture too large to read now opens at its first port.
+- At the scale that fits `gate`, no names were drawn. Port names now keep a minimum size.
+- Every arm of a router showed as flowing when one did.
+- Each token ring showed a full buffer in the list of connectors, as if it had a backlog. One-place buffers are left out there.
