@@ -14,7 +14,7 @@ balancer defeats; and forwarding by gRPC, which would go round the fault proxies
 
 **The shard's thread only passes references on.** Decoding, checking and hashing happen before the one hand-off, and
 encoding after it, on the connection's thread. In one profile of `handoff` at 85,000 answers a second on one server
-(the commit "Test the console in a browser…", on a machine with five runnable threads to a core, so rough), gathering answers was 4 of the
+(beae24c, on a machine with five runnable threads to a core, so rough), gathering answers was 4 of the
 engine thread's 81 samples. The network threads took 0.42 of a core, and checking JSON was 57 of their 142 samples.
 
 Checking a 512-byte value, in thread CPU time, three runs each:
