@@ -158,14 +158,12 @@ final class Census {
                 .filter(port -> !port.getKey().equals(Connector.DEAD_LETTER))
                 .map(port -> Port.of(port.getKey(), port.getValue().operation()))
                 .toList();
-        Stream<Status.FragmentStatus> fragments = layout.fragments().stream().map(fragment -> {
-            int shard = fragment.place().shard();
-            return new Status.FragmentStatus(
-                    fragment.nodes(),
-                    leader(shard).orElse(null),
-                    catalog.copies(shard),
-                    fragment.place().region(),
-                    shard);
+        Stream<Status.FragmentStatus> fragments = layout.fragments().stream().flatMap(alike -> {
+            int shard = alike.shard();
+            String server = leader(shard).orElse(null);
+            return alike.regions().stream()
+                    .map(region ->
+                            new Status.FragmentStatus(alike.nodes(), server, catalog.copies(shard), region, shard));
         });
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
                 .map(buffer -> new Status.BufferStatus(

@@ -32,8 +32,11 @@ public record Layout(
     /** A port, and the fragment that has it. */
     public record PortPlace(Operation operation, Place place) {}
 
-    /** {@code nodes} are those of the main component. */
-    public record FragmentPlace(Place place, List<String> nodes) {}
+    /**
+     * The fragments on one shard that have the same {@code nodes} of the main component. Most have none, and so take a
+     * few bytes each.
+     */
+    public record FragmentPlace(int shard, List<String> nodes, List<Integer> regions) {}
 
     /**
      * A buffer, and the fragments that have its ends.

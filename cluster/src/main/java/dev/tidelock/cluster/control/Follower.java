@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
@@ -15,6 +16,7 @@ import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.replication.Transport;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,9 +104,13 @@ public final class Follower {
         // A lone founder that lost its disk has nobody to ask, but its cluster's leaders will call on it.
         boolean mayHaveGrown = config.founders().size() == 1 && config.expectedServers() > 1;
         Deadline listening = Deadline.after(mayHaveGrown ? LONE_FOUNDER_LISTENS : Duration.ZERO);
-        Deadline complain = Deadline.after(Duration.ofSeconds(10));
-        for (Duration pause = MIN_RETRY; !view.known(); pause = backOff(pause, MAX_RETRY.dividedBy(4))) {
-            Map<String, String> founders = identifyFounders();
+        Deadline complain = Deadline.after(Duration.ofSeconds(20));
+        Map<String, String> founders = new HashMap<>();
+        for (Duration pause = MIN_RETRY; !view.known(); pause = backOff(pause)) {
+            // Identifying takes a connection of its own, and a thousand servers may be waiting.
+            founders.putAll(identify(config.founders().stream()
+                    .filter(address -> !founders.containsKey(address))
+                    .toList()));
             Set<String> sources = new HashSet<>(founders.values());
             String claimant = leaders.lastClaimant();
             if (claimant != null) {
@@ -131,14 +137,15 @@ public final class Follower {
                         config.self().peer(),
                         config.self().id());
             }
+            founders.values().retainAll(answered);
             view.awaitAfter(0, pause);
         }
     }
 
-    /** The ids of the founders that answer, by address. */
-    private Map<String, String> identifyFounders() {
+    /** The ids of the servers that answer, by address. */
+    private Map<String, String> identify(List<String> addresses) {
         return calls.answers(
-                config.founders(),
+                addresses,
                 address -> address.equals(config.self().peer())
                         ? transport.serverId()
                         : Waiting.result(transport.identify(address, FETCH_TIMEOUT)));
@@ -162,7 +169,7 @@ public final class Follower {
                     askAround();
                 }
                 Waiting.sleep(pause);
-                pause = backOff(pause, MAX_RETRY);
+                pause = backOff(pause);
             }
         }
     }
@@ -192,7 +199,7 @@ public final class Follower {
     /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */
     private void askAround() {
         Set<String> sources = new HashSet<>(view.get().copies(Shard.CATALOG));
-        Collection<String> founders = identifyFounders().values();
+        Collection<String> founders = identify(config.founders()).values();
         sources.addAll(founders);
         if (!config.self().equals(view.get().server(config.self().id()))) {
             knock(founders);
@@ -260,8 +267,7 @@ public final class Follower {
         return asked;
     }
 
-    private static Duration backOff(Duration pause, Duration limit) {
-        Duration doubled = pause.multipliedBy(2);
-        return doubled.compareTo(limit) < 0 ? doubled : limit;
+    private static Duration backOff(Duration pause) {
+        return Comparators.min(pause.multipliedBy(3).dividedBy(2), MAX_RETRY);
     }
 }

@@ -32,6 +32,8 @@ final class Layouts {
 
     private record Channel(Layout.Place place, int index) {}
 
+    private record Alike(int shard, List<String> nodes) {}
+
     private static final Object PUTS = new Object();
 
     private Layouts() {}
@@ -95,8 +97,12 @@ final class Layouts {
                 names.add(name);
             }
         }
-        return nodes.entrySet().stream()
-                .map(entry -> new Layout.FragmentPlace(entry.getKey(), entry.getValue()))
+        Map<Alike, List<Integer>> regions = new LinkedHashMap<>();
+        nodes.forEach((place, names) -> regions.computeIfAbsent(new Alike(place.shard(), names), _ -> new ArrayList<>())
+                .add(place.region()));
+        return regions.entrySet().stream()
+                .map(entry -> new Layout.FragmentPlace(
+                        entry.getKey().shard(), entry.getKey().nodes(), entry.getValue()))
                 .toList();
     }
 

@@ -15,12 +15,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This server's copy of one shard, or of the catalog, from its start until it is closed. */
 public final class Copy {
-    private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
 
     /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
     public interface CatalogDuty {
@@ -118,14 +115,12 @@ public final class Copy {
     }
 
     private void elected(long term) {
-        LOG.info("Leading {} in term {}", Shard.label(shard), term);
         leading = true;
         context.tally().terms.increment();
         context.leaders().elected(shard, term);
     }
 
     private void deposed() {
-        LOG.info("No longer leading {}", Shard.label(shard));
         leading = false;
         broken = false;
         context.leaders().deposed(shard);

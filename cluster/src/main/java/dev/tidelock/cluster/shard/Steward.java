@@ -23,6 +23,7 @@ public final class Steward implements AutoCloseable {
     private static final Duration ROUND_EVERY = Duration.ofMillis(250);
     private static final Duration UNREADY_ROUND_EVERY = Duration.ofMillis(50);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(1);
+    private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
 
     private final String self;
     private final Transport transport;
@@ -42,6 +43,7 @@ public final class Steward implements AutoCloseable {
     private long savedVersion;
     private long assignedVersion;
     private boolean housed;
+    private Deadline nextSave = Deadline.after(Duration.ZERO);
     private Deadline chores = Deadline.after(Duration.ZERO);
 
     // Guarded by this.
@@ -124,7 +126,9 @@ public final class Steward implements AutoCloseable {
         boolean choresDue = chores.passed();
         if (choresDue || catalog.version() != assignedVersion) {
             assignedVersion = catalog.version();
-            save(catalog);
+            if (nextSave.passed() || savedVersion == 0 || hasNewDuties(catalog)) {
+                save(catalog);
+            }
             if (confirmed) {
                 copies.destroyUnassigned(catalog);
             }
@@ -145,8 +149,16 @@ public final class Steward implements AutoCloseable {
         health = judge(catalog);
     }
 
+    /** Which copies to run is saved before they start. The rest can be learned again, and is saved at leisure. */
+    private boolean hasNewDuties(Catalog catalog) {
+        return catalog.shards().rows().values().stream()
+                .anyMatch(row ->
+                        row.stamp() > savedVersion && row.value().holders().contains(self));
+    }
+
     private void save(Catalog catalog) {
         if (catalog.version() > savedVersion) {
+            nextSave = Deadline.after(SAVE_EVERY);
             try {
                 folder.save(catalog);
                 savedVersion = catalog.version();
@@ -181,5 +193,6 @@ public final class Steward implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
         health = new Health(false, "stopping");
         handovers.handOverAll(view.get());
+        save(view.get());
     }
 }

@@ -1,0 +1,24 @@
+# When a shard takes a turn
+
+## Problem
+
+A record costs three fsyncs and four messages whatever it holds. On small machines that is about 2 ms of CPU, so a record for each request
+would use a core at 500 requests a second. A fixed tick avoids that, but adds half a tick to every hop of a quiet shard.
+
+## Choice
+
+After a turn that sent or logged something, the next waits for the larger of:
+
+- 0 at up to 1,000 inputs a second, rising to 2 ms at 9,000;
+- while a record is uncommitted, a third of the usual commit time, and at most 3 ms.
+
+The second term costs a lone closed-loop client nothing, since it has no record outstanding when it sends. It also grows by itself when
+the machine is short of CPU. Commits are never paced: answers leave at once. During a gap, inputs do not wake the thread.
+
+The constants come from the costs above, not from a search, and no other rule has been measured against this one. With it, at bde1911,
+Quaymark at 2,000 puts/s on 9 servers at three sites had p50 18 ms and p99 79 ms, on a machine at load 60.
+
+## Open
+
+Frames are paced with records, so a busy relay adds up to a gap at each hop. If long chains show this, take turns more often and join
+their records into one append.
