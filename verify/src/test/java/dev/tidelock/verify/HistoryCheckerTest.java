@@ -49,6 +49,7 @@ class HistoryCheckerTest {
             Map.entry("lossy", "(a, x) { lossy(a, x) }"),
             Map.entry("shed", "(a, x) { lossy(a, m) fifo1(m, x) }"),
             Map.entry("rival", "(a, b, x) { lossy(a, x) sync(b, x) }"),
+            Map.entry("crossed", "(a, b, x, y) { sync(a, x) lossy(a, y) sync(b, y) lossy(b, x) }"),
             Map.entry("prefer", "(a, b, x) { prioritymerger(a, b, x) }"),
             Map.entry("double", "(a, x) { fifo1(a, m) transformer<\"2 * value\">(m, x) }"),
             Map.entry("latest", "(a, x) { variable(a, x) }"),
@@ -129,6 +130,7 @@ class HistoryCheckerTest {
             shed   | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 2 20 29 u
             rival  |                       | x 2 0 50 t; x _ 0 99 -; a 1 20 30 s; b 2 20 50 t
             rival  | NOT_ALLOWED           | x 2 0 50 t; x _ 0 99 -; a 1 20 30 s; b 2 40 50 t
+            crossed|                       | x 1 0 50 s; y 2 0 50 t; x _ 0 99 -; y _ 0 99 -; a 1 20 30 s; b 2 20 30 t
             prefer |                       | a 1 15 50 t; b 2 20 30 s; x 2 20 30 s; x 1 40 50 t
             prefer | NOT_ALLOWED           | a 1 0 50 t; b 2 20 30 s; x 2 20 30 s; x 1 40 50 t
             double |                       | a 1 0 9 s; x 2 10 19 t; a "text" 20 29 u; a 2 30 39 v; x 4 40 49 w; dead-letter 0 50 59 z

@@ -60,6 +60,14 @@ class RandomHistoriesTest {
         });
     }
 
+    /** In this run two moves fire at one instant, and in either order the first would take away the second's reason. */
+    @Test
+    void movesThatNeedToBeSimultaneousAreExplained() {
+        Connector connector = RandomConnectors.generate(19280);
+        List<Call> calls = new ReferenceRun(connector, 19280, false, count -> number(count % 3)).run(EVENTS);
+        assertThat(check(connector, calls, false).clean()).isTrue();
+    }
+
     /** With fields, filters have known verdicts, so this is also where the live checker's routes are put to the test. */
     @Test
     void drainedHistoriesOfRecordsLoseNothing() {

@@ -98,7 +98,7 @@ final class DataFlow {
             case PORT -> requests.get(row.choice()).value();
             case POP -> before.buffer(table.channel()).getFirst();
             case NODE, PUSH -> input;
-            case CHANNEL ->
+            case CHANNEL, AUTOMATON ->
                 switch (wiring.primitive(table.channel())) {
                     case Primitive.SyncSpout _ -> Value.NULL;
                     case Primitive.Transformer transformer
@@ -144,7 +144,7 @@ final class DataFlow {
             case POP -> next = next.popped(table.channel());
             case PUSH -> next = next.pushed(table.channel(), requireNonNull(input(table)));
             case NODE -> {}
-            case CHANNEL -> {
+            case CHANNEL, AUTOMATON -> {
                 Primitive primitive = wiring.primitive(table.channel());
                 if (primitive instanceof Primitive.Filter filter) {
                     return Expression.overItem(filter.expression()).holds(requireNonNull(input(table))) == row.flows(1);

@@ -58,11 +58,13 @@ final class Reasons {
         Set<Reason> conclusions = new HashSet<>();
         for (Table table : tables) {
             boolean node = table.role() == Role.NODE;
+            // An automaton can give an item before it has got one, so a cycle through it may well have a source.
+            Set<Reason> known = table.role() == Role.AUTOMATON ? given : premises;
             for (Row row : table.rows()) {
                 boolean applies = usable.test(table, row) && table.agrees(row, flow, everyWire);
                 for (int end = 0; end < table.wires().size(); end++) {
                     applies &= row.colours().charAt(end) != Table.REQUIRES
-                            || premises.contains(new Reason(table.wires().get(end), !node));
+                            || known.contains(new Reason(table.wires().get(end), !node));
                 }
                 for (int end = outputsOnly ? table.inputs() : 0;
                         applies && end < table.wires().size();

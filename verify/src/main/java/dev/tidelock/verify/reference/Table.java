@@ -20,6 +20,7 @@ record Table(Role role, int channel, List<Integer> wires, int inputs, List<Row> 
         PORT,
         PUSH,
         POP,
+        AUTOMATON,
         CHANNEL
     }
 

@@ -117,7 +117,8 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
             case Primitive.Rules automaton -> automaton(channel, automaton, ends);
             case Primitive.Fifo _ -> throw new IllegalStateException("a buffer has two tables");
         };
-        return new Table(Role.CHANNEL, channel, wires, wiring.inputs(channel).length, rows);
+        Role role = wiring.primitive(channel) instanceof Primitive.Rules ? Role.AUTOMATON : Role.CHANNEL;
+        return new Table(role, channel, wires, wiring.inputs(channel).length, rows);
     }
 
     /** A row for each rule that its cells do not disable; it idles if each of those has an end with a reason. */

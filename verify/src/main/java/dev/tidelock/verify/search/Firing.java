@@ -3,6 +3,7 @@ package dev.tidelock.verify.search;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A step that clients saw: the completed operations that report one step id. */
 public final class Firing {
@@ -23,11 +24,19 @@ public final class Firing {
     /** How many of its operations follow a completed one that the search has not fired. */
     int waitingFor;
 
+    /** The put in its region whose item is needed just before its own; see {@link Urgency}. */
+    @Nullable
+    Firing previousInTurn;
+
     boolean fired;
 
     public Firing(String id, int number) {
         this.id = id;
         this.number = number;
+    }
+
+    boolean inTurn() {
+        return previousInTurn == null || previousInTurn.fired;
     }
 
     public long lastSentNs() {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Options {
     private final Foresight foresight;
     private final Context context;
     private final Comparator<Firing> urgency;
+    private final boolean priorities;
     private final BitSet unsureRegions = new BitSet();
 
     /** Set once a list was too long to make in full. */
@@ -52,6 +54,7 @@ final class Options {
         IntStream.range(0, wiring.portCount())
                 .filter(port -> !schedule.unsureClients(port).isEmpty())
                 .forEach(port -> unsureRegions.set(wiring.region(wiring.portNode(port))));
+        priorities = layout.regions.stream().anyMatch(region -> region.mergers > 0 && !region.popped.isEmpty());
         urgency = Urgency.order(layout, schedule, foresight);
     }
 
@@ -105,7 +108,10 @@ final class Options {
                 .sorted(urgency)
                 .toList();
         List<Supplier<List<List<Move>>>> stages = new ArrayList<>();
-        due.forEach(firing -> stages.add(() -> alone(visible(firing, false))));
+        // An item that waits in a buffer may be passed over by a priority, so there it is moved on before more are put.
+        Predicate<Firing> early =
+                firing -> firing.inTurn() && !(priorities && firing.ops.stream().anyMatch(op -> op.client.puts));
+        due.stream().filter(early).forEach(firing -> stages.add(() -> alone(visible(firing, false))));
         due.stream()
                 .filter(firing -> unsureRegions.get(firing.region))
                 .forEach(firing -> stages.add(() -> alone(visible(firing, true).stream()
@@ -113,6 +119,10 @@ final class Options {
                         .toList())));
         stages.add(() ->
                 alone(regions().mapToObj(this::hidden).flatMap(List::stream).toList()));
+        due.stream()
+                .filter(early.negate())
+                .sorted(Comparator.comparing((Firing firing) -> !firing.inTurn()))
+                .forEach(firing -> stages.add(() -> alone(visible(firing, false))));
         stages.add(() -> regions()
                 .filter(region -> layout.regions.get(region).contextual())
                 .mapToObj(this::together)
@@ -127,7 +137,7 @@ final class Options {
 
     private List<List<Move>> alone(List<Move> moves) {
         return moves.stream()
-                .sorted(Comparator.comparingLong(this::guesses))
+                .sorted(Comparator.comparingLong(this::guesses).thenComparingLong(Urgency::neededNs))
                 .map(List::of)
                 .filter(this::allowed)
                 .toList();

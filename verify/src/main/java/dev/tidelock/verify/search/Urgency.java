@@ -2,7 +2,9 @@ package dev.tidelock.verify.search;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Guesses which of several concurrent steps came first. A wrong guess costs time, never the answer. */
 final class Urgency {
@@ -12,7 +14,7 @@ final class Urgency {
 
     static Comparator<Firing> order(Layout layout, Schedule schedule, Foresight foresight) {
         Comparator<Firing> byAnswer = Comparator.comparingLong(firing -> firing.latestNs);
-        if (layout.regions.stream().anyMatch(region -> region.contextual() && !region.stateless())) {
+        if (layout.regions.stream().anyMatch(region -> region.lossy && !region.stateless())) {
             // Where fill is a reason to lose, only the order of the answers is a good guess.
             return byAnswer;
         }
@@ -44,6 +46,13 @@ final class Urgency {
         return neededNs;
     }
 
+    static long neededNs(Move move) {
+        return move.pops().stream()
+                .mapToLong(pop -> pop.item().ledger().neededNs)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** An item is needed when it is taken, and before any that follows it at a client, or was put after its answer. */
     private static void dateItems(Layout layout, Schedule schedule) {
         List<List<Op>> sequences = new ArrayList<>();
@@ -73,10 +82,26 @@ final class Urgency {
                 long nextNs = Long.MAX_VALUE;
                 for (Op op : sequence) {
                     changed |= need(op, nextNs);
-                    nextNs = op.item().ledger().neededNs;
+                    nextNs = justBefore(op);
                 }
             }
         }
+        setTurns(puts);
+    }
+
+    private static long justBefore(Op op) {
+        long neededNs = op.item().ledger().neededNs;
+        return neededNs == Long.MAX_VALUE ? neededNs : neededNs - 1;
+    }
+
+    private static void setTurns(List<Op> puts) {
+        Map<Integer, Firing> latestByRegion = new HashMap<>();
+        puts.stream()
+                .map(Op::step)
+                .distinct()
+                .filter(firing -> neededNs(firing) < Long.MAX_VALUE)
+                .sorted(Comparator.comparingLong(Urgency::neededNs))
+                .forEach(firing -> firing.previousInTurn = latestByRegion.put(firing.region, firing));
     }
 
     private static boolean followRealTime(List<Op> lastAnsweredFirst, List<Op> lastSentFirst) {
@@ -85,7 +110,7 @@ final class Urgency {
         int later = 0;
         for (Op put : lastAnsweredFirst) {
             while (later < lastSentFirst.size() && lastSentFirst.get(later).sentNs > put.answeredNs) {
-                laterNs = Math.min(laterNs, lastSentFirst.get(later++).item().ledger().neededNs);
+                laterNs = Math.min(laterNs, justBefore(lastSentFirst.get(later++)));
             }
             changed |= need(put, laterNs);
         }

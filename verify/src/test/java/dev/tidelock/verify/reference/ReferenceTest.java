@@ -156,6 +156,17 @@ class ReferenceTest {
     }
 
     @Test
+    void aLoopThroughAnAutomatonThatMakesItsOutputGivesNoReason() {
+        Rule.Assignment constant = new Rule.Assignment(0, new Term.Constant(Value.NULL));
+        Rule rule = new Rule(List.of(0, 1), List.of(constant), List.of(), List.of());
+        Connector connector = new ConnectorBuilder()
+                .add(new Primitive.Rules(List.of(), List.of(rule)), "h a", "h")
+                .add(new Primitive.PriorityMerger(), "h b", "c")
+                .ports("a b", "c");
+        assertThat(steps(connector, "abc")).containsExactly("ac");
+    }
+
+    @Test
     void opposedPrioritiesAreWaived() {
         assertThat(steps(parse("priority(a,b,c) priority(b,a,x)", "a b", "c x"), "abcx"))
                 .containsExactlyInAnyOrder("ac", "bc");
