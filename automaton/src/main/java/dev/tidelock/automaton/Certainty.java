@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +38,11 @@ final class Certainty {
 
     /** Whether a step is sure to exist, through the end unless that is none. Puts carry what suits them best. */
     static boolean fires(Network network, Region region, Region.Stores stores, int end) {
-        // Trying the samples for every put at once could use up the budget before a proof that needs none of them.
-        return Stream.concat(Stream.of(View.UNKNOWN), network.samples.stream())
-                .limit(Samples.testsItems(region.circuit) ? Long.MAX_VALUE : 1)
+        // One real item has few candidates, so it goes before the unknown one, which may use up the budget.
+        List<Value> items = new ArrayList<>(network.samples);
+        items.add(1, View.UNKNOWN);
+        return items.stream()
+                .limit(Samples.testsItems(region.circuit) ? items.size() : 1)
                 .anyMatch(item -> new Certainty(network, region).fires(stores, item, end));
     }
 
@@ -72,7 +74,9 @@ final class Certainty {
             if (circuit.kind[atom] == Kind.TRANSFORMER && !passes) {
                 return null;
             }
-            if (circuit.kind[atom] == Kind.FILTER && View.unknown(candidate.value(circuit.firstNode(atom)))) {
+            if (circuit.kind[atom] == Kind.FILTER
+                    && View.unknown(candidate.value(circuit.firstNode(atom)))
+                    && !harmless(atom)) {
                 Expression expression = circuit.expression(atom);
                 Question question = question(expression.syntax(), expression.text());
                 String item = provenance(candidate, circuit.firstNode(atom));
@@ -83,6 +87,15 @@ final class Certainty {
             }
         }
         return verdicts;
+    }
+
+    /** Whether the filter's verdict cannot matter, because it alone feeds sinks that are ready. */
+    private boolean harmless(int filter) {
+        int node = circuit.nodeOf[circuit.firstOutput[filter]];
+        return circuit.writers[node].length == 1
+                && IntStream.of(circuit.readers[node])
+                        .map(wire -> circuit.atomOf[wire])
+                        .allMatch(reader -> reader < circuit.ends && region.usable(reader));
     }
 
     /** A name that two nodes share only if they have the same value, in any candidate. Null behind a rule. */

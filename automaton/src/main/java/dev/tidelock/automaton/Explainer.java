@@ -50,6 +50,7 @@ final class Explainer implements View {
         if (circuit.firstWire[end] == circuit.firstWire[end + 1]) {
             return List.of();
         }
+        supposed.clear();
         supposed.add(end);
         List<Obstacle> obstacles = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS; round++) {

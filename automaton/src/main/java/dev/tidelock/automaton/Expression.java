@@ -9,7 +9,6 @@ import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled CEL expression over items. Any thread may use it. */
@@ -18,7 +17,7 @@ final class Expression {
     private final List<String> variables;
     private final CelRuntime.Program program;
     private final CelExpr syntax;
-    private final Set<Long> freeOfCharge;
+    private final Meter.Tariff tariff;
     private final Comparisons.@Nullable Test shortCut;
 
     Expression(String text, List<String> variables, CelAbstractSyntaxTree tree, CelRuntime.Program program) {
@@ -26,7 +25,7 @@ final class Expression {
         this.variables = variables;
         this.program = program;
         syntax = tree.getExpr();
-        freeOfCharge = Meter.freeOfCharge(syntax);
+        tariff = Meter.tariff(syntax);
         shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(syntax) : null;
     }
 
@@ -63,7 +62,7 @@ final class Expression {
 
     /** Asks the library, whatever the expression's shape. */
     Object evaluate(Value... arguments) throws ExpressionException {
-        Meter meter = new Meter(freeOfCharge);
+        Meter meter = new Meter(tariff);
         try {
             Map<String, Object> bindings = Maps.newHashMapWithExpectedSize(arguments.length);
             for (int i = 0; i < arguments.length; i++) {

@@ -21,10 +21,11 @@ public final class Expressions {
     /** The name by which a filter or transformer knows its item. */
     static final String ITEM = "value";
 
+    static final int MAX_REGEX_INSTRUCTIONS = 500;
+
     private static final int MAX_CHARACTERS = 4096;
     private static final int MAX_NESTING = 64;
     private static final int MAX_ITERATIONS = 10_000;
-    private static final int MAX_REGEX_INSTRUCTIONS = 500;
     private static final int MAX_CACHED = 10_000;
 
     private static final Cel CEL = CelFactory.plannerCelBuilder()

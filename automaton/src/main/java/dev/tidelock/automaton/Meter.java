@@ -1,10 +1,12 @@
 package dev.tidelock.automaton;
 
+import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.values.CelByteString;
 import dev.cel.runtime.CelEvaluationListener;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -14,25 +16,35 @@ import java.util.stream.Collectors;
  * Bounds one evaluation by the size of the values that it handles. The library counts only iterations, and a few of
  * those can double a string until the heap is full.
  */
+@SuppressWarnings("Immutable") // The library asks for immutable listeners, but a meter serves one evaluation.
 final class Meter implements CelEvaluationListener {
     static final String EXCEEDED = "it costs more than the limit for one evaluation";
 
     private static final long MAX_COST = 4_000_000;
     private static final int CHARACTERS_PER_UNIT = 4;
+    private static final int COMPARISONS_PER_UNIT = 256;
+    private static final int REGEX_STEPS_PER_UNIT = 16;
+    private static final Set<String> SEARCHES = Set.of("contains", "matches");
     private static final Set<String> LOOK_UPS = Set.of("_[_]", "size");
 
-    @SuppressWarnings("Immutable") // The library asks for immutable listeners, but a meter serves one evaluation.
-    private final Set<Long> free;
+    /**
+     * What is special in one expression, by the ids of its parts.
+     *
+     * @param free those whose results are not walked: what is only looked into, and a macro's growing result
+     * @param searches the calls that search a text, by the operand that is evaluated last
+     */
+    record Tariff(Set<Long> free, Map<Long, CelExpr.CelCall> searches) {}
 
-    @SuppressWarnings("Immutable")
+    private final Tariff tariff;
+    private final Map<Long, String> texts = new HashMap<>();
     private long cost;
 
-    Meter(Set<Long> free) {
-        this.free = free;
+    Meter(Tariff tariff) {
+        this.tariff = tariff;
     }
 
-    /** The subexpressions whose results are not walked: what is only looked into, and a macro's growing result. */
-    static Set<Long> freeOfCharge(CelExpr root) {
+    static Tariff tariff(CelExpr root) {
+        Map<Long, CelExpr.CelCall> searches = new HashMap<>();
         Set<Long> free = new HashSet<>();
         var expressions = CelNavigableExpr.fromExpr(root)
                 .allNodes()
@@ -46,8 +58,12 @@ final class Meter implements CelEvaluationListener {
             CelExpr.CelCall call = expression.callOrDefault();
             if (expression.getKind() == CelExpr.ExprKind.Kind.SELECT) {
                 free.add(expression.select().operand().id());
+            } else if (SEARCHES.contains(call.function())) {
+                // The library does not report constants.
+                CelExpr sought = call.args().getLast();
+                searches.put((sought.getKind() == CelExpr.ExprKind.Kind.CONSTANT ? subject(call) : sought).id(), call);
             } else if (LOOK_UPS.contains(call.function())) {
-                free.add(call.target().orElseGet(() -> call.args().getFirst()).id());
+                free.add(subject(call).id());
             } else if (accumulators.contains(expression.identOrDefault().name())
                     || call.args().stream()
                             .anyMatch(argument -> accumulators.contains(
@@ -55,7 +71,7 @@ final class Meter implements CelEvaluationListener {
                 free.add(expression.id());
             }
         }
-        return Set.copyOf(free);
+        return new Tariff(Set.copyOf(free), Map.copyOf(searches));
     }
 
     boolean exceeded() {
@@ -64,7 +80,35 @@ final class Meter implements CelEvaluationListener {
 
     @Override
     public void callback(CelExpr expression, Object result) {
-        charge(free.contains(expression.id()) ? true : result);
+        if (result instanceof String text && !tariff.searches().isEmpty()) {
+            texts.put(expression.id(), text);
+            CelExpr.CelCall search = tariff.searches().get(expression.id());
+            if (search != null) {
+                cost += searchCost(search);
+            }
+        }
+        charge(tariff.free().contains(expression.id()) ? true : result);
+    }
+
+    /** A search costs the product of its operands' sizes, so it is charged before it begins. */
+    private long searchCost(CelExpr.CelCall search) {
+ String sought = text(search.args().getLast());
+        long length = text(subject(search)).length();
+        if (search.function().equals("contains")) {
+            return length * sought.length() / COMPARISONS_PER_UNIT;
+        }
+        int instructions = Math.min(Expressions.MAX_REGEX_INSTRUCTIONS, sought.contains("{") ? Integer.MAX_VALUE : sought.length());
+        return length * instructions / REGEX_STEPS_PER_UNIT;
+    }
+
+    private static CelExpr subject(CelExpr.CelCall call) {
+        return call.target().orElseGet(() -> call.args().getFirst());
+    }
+
+    private String text(CelExpr operand) {
+        return operand.constantOrDefault().getKind() == CelConstant.Kind.STRING_VALUE
+                ? operand.constant().stringValue()
+                : texts.getOrDefault(operand.id(), "");
     }
 
     private void charge(Object result) {

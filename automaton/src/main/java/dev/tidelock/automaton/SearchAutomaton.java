@@ -23,6 +23,7 @@ final class SearchAutomaton implements Automaton {
     private final @Nullable Outlets outlets;
     private final @Nullable Judge judge;
     private final @Nullable Overruled overruled;
+    private @Nullable Explainer explainer;
 
     SearchAutomaton(List<Fragment> fragments, Ends ends) {
         this.ends = ends;
@@ -65,7 +66,10 @@ final class SearchAutomaton implements Automaton {
 
     @Override
     public List<Obstacle> explain(int end) {
-        return new Explainer(circuit, ends).explain(end);
+        if (explainer == null) {
+            explainer = new Explainer(circuit, ends);
+        }
+        return explainer.explain(end);
     }
 
     private boolean open(int gate) {

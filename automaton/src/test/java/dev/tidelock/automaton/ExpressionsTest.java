@@ -48,6 +48,11 @@ class ExpressionsTest {
                 .isEqualTo("false");
         assertThatThrownBy(() -> apply("value.all(a, value.all(b, a == b))", numbers))
                 .hasMessageContaining("teration");
+        String texts = "[\"%s\", \"%sy\"]".formatted("x".repeat(600_000), "x".repeat(300_000));
+        assertThat(apply("value[1].matches('^x+y$')", texts)).isEqualTo("true");
+        for (String search : List.of("value[0].contains(value[1])", "value[0].matches('x{400}y')")) {
+            assertThatThrownBy(() -> apply(search, texts)).hasMessageContaining(Meter.EXCEEDED);
+        }
         for (String doubling : List.of(".map(a, a + a)", ".map(a, [a, a])")) {
             assertThatThrownBy(() -> apply("size([value]" + doubling.repeat(40) + ") > 0 || true", "\"text\""))
                     .hasMessageContaining(Meter.EXCEEDED);

@@ -67,6 +67,7 @@ class DeadlocksTest {
             main(p[1..300], o) { alternator(p[1..300], o) }
             main(x[1..1000], y[1..1000]) { barrier(x[1..1000], y[1..1000]) }
             main(a, b) { variable(a, b) }
+            main(a, o[1..100]) { fifo1(a, x) { filter<"value.n > " + i>(x, o[i]) | i : <1..100> } }
             main(a, b) { fifo<1000>(a, x) filter<"value.tags.exists(t, t == 'x')">(x, b) }
             main(a, b) { fifo<1000>(a, x) filter<"value.n > 4">(x, b) filter<"value.n <= 4">(x, b) }
             main(a, b) { filter<"value.kind == 'ship' && value.n > 3">(a, b1) syncdrain(a, b1) sync(b1, b) }
