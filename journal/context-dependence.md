@@ -32,6 +32,9 @@ Reasons of three-colouring cost a whole region. They are worked out only when no
 - *Some connected candidate is allowed whenever any is.* Wrong in 7 of 200,000. In the one inspected, two firings share no wire and each
   shuts out the other's rival. They now fire as one step. Both fixes are in d0fe984.
 
+With them, seeds 0 to 999,999 of `AgreementTest` pass: 10.2 million steps and 8.6 million idle answers with everything known, and
+26.4 million checks of a step with fragments missing or ends uncertain. Firings that need each other came up 30 times in the first run.
+
 ## What is given up
 
 - After a rival is found, the search skips candidates that differ only in decisions which did not lead to the objection. Otherwise one
