@@ -10,7 +10,7 @@ would use a core at 500 requests a second. A fixed tick avoids that, but adds ha
 After a turn that sent or logged something, the next waits for the larger of:
 
 - 0 at up to 1,000 inputs a second, rising to 2 ms at 9,000;
-- while a record is uncommitted, a third of the usual commit time, and at most 3 ms.
+- while a record is uncommitted, a third of the usual commit time, and at most 5 ms (3 ms before 22ae488).
 
 The second term costs a lone closed-loop client nothing, since it has no record outstanding when it sends. It also grows by itself when
 the machine is short of CPU. Commits are never paced: answers leave at once. During a gap, inputs do not wake the thread.

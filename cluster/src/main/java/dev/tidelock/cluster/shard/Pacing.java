@@ -15,7 +15,7 @@ final class Pacing {
     private static final double BUSY_INPUTS = 450;
 
     private static final long BUSY_GAP_NANOS = 2_000_000;
-    private static final long MAX_GAP_NANOS = 5_000_000;
+    static final long MAX_GAP_NANOS = 5_000_000;
 
     private double load;
     private long loadAtNanos;

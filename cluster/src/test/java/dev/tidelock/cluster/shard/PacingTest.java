@@ -32,7 +32,7 @@ class PacingTest {
             pacing.committed(100 * MILLISECOND);
         }
 
-        assertThat(pacing.nextTurnNanos(1) - now).isEqualTo(3 * MILLISECOND);
+        assertThat(pacing.nextTurnNanos(1) - now).isEqualTo(Pacing.MAX_GAP_NANOS);
         assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
     }
 
