@@ -16,6 +16,11 @@ balancer defeats; and forwarding by gRPC, which would go round the fault proxies
 encoding after it, on the connection's thread. In one profile of `handoff` at 85,000 answers a second on one server
 (beae24c, on a machine with five runnable threads to a core, so rough), gathering answers was 4 of the
 engine thread's 81 samples. The network threads took 0.42 of a core, and checking JSON was 57 of their 142 samples.
+That run was overloaded and lost its leaders repeatedly, so it shows shares of work and no rate that can be held.
+
+On Quaymark at 10,000 puts a second over three servers (same machine, two runnable threads to a core), the network threads
+of one server took 0.58 of a core for 18,100 answers a second, half of it in the kernel, against 0.31 for the engine. There
+the clients are many and slow, so the cost is in messages and not in values: it falls only if more answers share a commit.
 
 Checking a 512-byte value, in thread CPU time, three runs each:
 
