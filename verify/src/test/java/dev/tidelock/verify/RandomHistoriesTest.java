@@ -10,7 +10,9 @@ import dev.tidelock.verify.reference.RandomConnectors;
 import dev.tidelock.verify.reference.RandomConnectors.Feature;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,6 +79,45 @@ class RandomHistoriesTest {
                     .runAndDrain(EVENTS);
             return check(connector, calls == null ? List.of() : calls, true);
         });
+    }
+
+    @Test
+    void theLiveCheckerAcceptsRightRunsOfAnyConnector() {
+        assertNoAlarms(seed -> {
+            Connector connector = RandomConnectors.generate(seed);
+            // No generated expression turns one of these items into another.
+            List<Call> calls =
+                    new ReferenceRun(connector, seed, false, count -> number(1000 + count)).runAndDrain(EVENTS);
+            return checkLive(connector, calls == null ? List.of() : calls);
+        });
+    }
+
+    private static Findings checkLive(Connector connector, List<Call> calls) {
+        LiveChecker checker = new LiveChecker("c", connector);
+        Map<String, LiveChecker.Writer> writers = new HashMap<>();
+        Map<String, LiveChecker.Reader> readers = new HashMap<>();
+        Map<Value, Long> ids = new HashMap<>();
+        for (Call call : calls.stream()
+                .sorted(Comparator.comparing(Call::op).thenComparingLong(Call::seq))
+                .toList()) {
+            String port = call.port().substring("c/".length());
+            long step = LiveChecker.stepKey(String.valueOf(call.step()));
+            if (call.op() == Operation.PUT) {
+                LiveChecker.Writer writer = writers.computeIfAbsent(
+                        port + call.client(), name -> checker.writer(port, name, writers.size()));
+                long id = writer.nextId(writer.kind(Value.NULL));
+                ids.put(call.value(), id);
+                writer.put(call.seq(), id, call.outcome(), step, call.sentNs(), call.answeredNs());
+                continue;
+            }
+            LiveChecker.Reader reader =
+                    readers.computeIfAbsent(port + call.client(), name -> checker.reader(port, name));
+            if (call.outcome() == Outcome.COMPLETED) {
+                long id = ids.getOrDefault(call.value(), LiveChecker.FOREIGN);
+                reader.took(call.seq(), id, true, step, call.sentNs(), call.answeredNs());
+            }
+        }
+        return checker.finish(true);
     }
 
     private static Connector onField(Connector connector) {

@@ -1,0 +1,27 @@
+# Checking a run while it is under load
+
+`bench` has to say whether every item arrived exactly once, at 300,000 puts a second for 30 minutes, with writers and readers of one
+connector in different processes. That is 540 million items.
+
+| Option | Why not, or why |
+|---|---|
+| A table of items under way | Needs a put and its takes in one process. Not built. |
+| A bitmap for each writer and port | 68 MB for each port that an item reaches, and filters and routers leave holes that do not compress. Not built. |
+| Sums of hashes for each writer, kind of item and reader | Constant size, any order, merged by adding. Chosen. |
+
+Sums prove that two bags are equal, and name the item when they differ by one. They cannot show that one bag is part of another, which is all
+that holds behind `lossy`. So each connector also keeps a sample of whole operations, picked by a hash of the item or the step, which
+every process picks alike. A short run fits in the sample entirely.
+
+Which bags must be equal comes from the graph: a walk gives the fewest and most copies that a set of ports can get. With filters left
+open, Quaymark's eight screening stages give 0 to 256 copies, which checks nothing. With filters evaluated on the drawn fields it is exactly 1.
+The item's id carries its kind, so a reader can file it without knowing the writer.
+
+Measured at e79a39d, one thread, 156 manifest connectors, 20 million puts and 80 million takes, on a machine that was also running builds:
+
+| CPU for an operation | Heap afterwards | All digests | Final judgement |
+|---|---|---|---|
+| 237 ns | 92 MB | 0.76 MB | 0.57 s |
+
+What it gives up: unknown puts are tried only as a prefix, or singly, and are otherwise just counted. Fill is known only at up to 128 instants.
+Behind an automaton or a cycle it knows little more than where an item can get to.
