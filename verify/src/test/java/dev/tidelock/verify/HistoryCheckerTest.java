@@ -41,6 +41,10 @@ class HistoryCheckerTest {
             .collect(Collectors.joining("\n"));
     private static final Map<String, String> CONNECTORS = Map.ofEntries(
             Map.entry("sync", "(a, x) { sync(a, x) }"),
+            Map.entry(
+                    "halve",
+                    "(a, x) { slot(a, m) transformer<\"2 / value\">(m, x) }"
+                            + "\nslot(a?, b!) { #RBA {a, ~b} $m = *, $m' = a {~a, b} b = $m, $m' = * }"),
             Map.entry("fork", "(a, x, y) { sync(a, x) sync(a, y) }"),
             Map.entry("apart", "(a, b, x, y) { sync(a, x) sync(b, y) }"),
             Map.entry("queue", "(a, x) { fifo<2>(a, x) }"),
@@ -136,6 +140,7 @@ class HistoryCheckerTest {
             double |                       | a 1 0 9 s; x 2 10 19 t; a "text" 20 29 u; a 2 30 39 v; x 4 40 49 w; dead-letter 0 50 59 z
             double | NOT_ALLOWED           | a 1 0 9 s; x 1 10 19 t
             double | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 4 20 29 u
+            halve  |                       | a 0 0 9 s; dead-letter 0 10 19 z; a 1 20 29 t; x 2 30 39 u
             queue  | INVENTED              | dead-letter 0 50 59 z
             latest |                       | a 1 0 9 s; x 1 10 19 t; x 1 20 29 u; a 2 20 29 v; x 2 30 39 w
             latest | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 1 20 29 u

@@ -44,6 +44,12 @@ public final class Failures {
                 .anyMatch(channel -> channel != Wiring.NONE && canFail(wiring.primitive(channel)));
     }
 
+    /** Whether an expression can be evaluated on what an automaton reads or keeps. */
+    public static boolean canFailInOrBehind(Wiring wiring, int channel) {
+        return canFail(wiring.primitive(channel))
+                || Arrays.stream(wiring.outputs(channel)).anyMatch(output -> canFailFrom(wiring, wiring.node(output)));
+    }
+
     /**
      * Whether {@code item}, offered at {@code node}, can get to an expression that fails on it, whether or not the rest
      * of that step is ready. What an automaton makes of it depends on other items, so any expression in or behind one
@@ -67,10 +73,7 @@ public final class Failures {
                     continue;
                 }
                 Primitive primitive = wiring.primitive(channel);
-                if (primitive instanceof Primitive.Rules
-                        && (canFail(primitive)
-                                || Arrays.stream(wiring.outputs(channel))
-                                        .anyMatch(output -> canFailFrom(wiring, wiring.node(output))))) {
+                if (primitive instanceof Primitive.Rules && canFailInOrBehind(wiring, channel)) {
                     return true;
                 }
                 try {

@@ -9,6 +9,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -23,6 +25,9 @@ final class Layout {
         final List<Integer> pushed = new ArrayList<>();
         /** The buffers among {@link #popped} whose items meet an expression. */
         final List<Integer> fallible = new ArrayList<>();
+
+        /** The automata whose cells' contents meet an expression. */
+        final Set<Integer> fallibleAutomata = new TreeSet<>();
 
         int mergers;
         boolean lossy;
@@ -77,7 +82,12 @@ final class Layout {
             case Primitive.Lossy _ -> region.lossy = true;
             case Primitive.PriorityMerger _ ->
                 region.mergers += wiring.wire(wire).writes() ? 1 : 0;
-            case Primitive.Rules _ -> region.automata = true;
+            case Primitive.Rules _ -> {
+                region.automata = true;
+                if (Failures.canFailInOrBehind(wiring, channel)) {
+                    region.fallibleAutomata.add(channel);
+                }
+            }
             default -> {}
         }
     }

@@ -43,6 +43,12 @@ record Move(
         return new Move(region, null, NO_WIRES, List.of(), List.of(head), List.of(), List.of(), List.of(), List.of());
     }
 
+    /** The content of a cell goes to the dead-letter port, which leaves the cell empty. */
+    static Move deadLetter(int region, int channel, int cell, Item content) {
+        List<Update> emptied = List.of(new Update(channel, cell, content, null));
+        return new Move(region, null, NO_WIRES, List.of(), List.of(), List.of(), emptied, List.of(), List.of());
+    }
+
     boolean dependsOnContext() {
         return !losses.isEmpty() || !lows.isEmpty();
     }

@@ -212,6 +212,15 @@ final class Options {
                 moves.add(aside);
             }
         }
+        for (int channel : region.fallibleAutomata) {
+            for (int cell = 0; cell < store.cellCount(channel); cell++) {
+                Item content = store.cell(channel, cell);
+                Move aside = content == null ? null : Move.deadLetter(number, channel, cell, content);
+                if (aside != null && foresight.viable(aside)) {
+                    moves.add(aside);
+                }
+            }
+        }
         boolean nothingToMove = region.foreseeable
                 && (region.popped.isEmpty()
                         ? !unsureRegions.get(number)

@@ -60,6 +60,10 @@ final class Store {
         return queues[buffer].items.size() < wiring.capacity(buffer);
     }
 
+    int cellCount(int channel) {
+        return cells[channel].length;
+    }
+
     @Nullable
     Item cell(int channel, int cell) {
         return cells[channel][cell];
