@@ -146,6 +146,20 @@ class GroupTest extends ClusterTest {
     }
 
     @Test
+    void aSnapshotOfSeveralChunksArrivesWhole() throws IOException {
+        Server first = cluster.start("a", List.of("a"));
+        first.ledger().pad(9 << 20);
+        eventually(() -> {
+            cluster.commit(1, 1 << 20);
+            assertThat(first.group().status().logBytes()).isLessThan((long) cluster.acknowledged.size() << 20);
+        });
+        Server second = cluster.start("b", List.of("a"));
+        assertThat(first.group().changeMembers(List.of("a", "b"))).succeedsWithin(PATIENCE);
+        cluster.assertAllAgree();
+        assertThat(second.ledger().restores()).isPositive();
+    }
+
+    @Test
     void leadershipMovesToTheNamedCopy() throws IOException {
         cluster.start("a", "b", "c");
         for (String target : List.of("b", "c", "a")) {

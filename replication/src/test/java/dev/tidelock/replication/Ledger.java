@@ -14,6 +14,7 @@ final class Ledger implements StateMachine {
     private final List<Long> termsLed = new ArrayList<>();
     private long leadingTerm;
     private int restores;
+    private volatile int paddingBytes;
 
     static byte[] record(long number, int bytes) {
         return ByteBuffer.allocate(bytes).putLong(number).array();
@@ -30,6 +31,11 @@ final class Ledger implements StateMachine {
     /** Zero unless this copy leads. */
     synchronized long leadingTerm() {
         return leadingTerm;
+    }
+
+    /** Makes this copy's snapshots larger. */
+    void pad(int bytes) {
+        paddingBytes = bytes;
     }
 
     synchronized int restores() {
@@ -50,6 +56,8 @@ final class Ledger implements StateMachine {
         List<Long> captured = numbers();
         return stream -> {
             var output = new DataOutputStream(stream);
+            output.writeInt(paddingBytes);
+            output.write(new byte[paddingBytes]);
             output.writeInt(captured.size());
             for (long number : captured) {
                 output.writeLong(number);
@@ -60,6 +68,7 @@ final class Ledger implements StateMachine {
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
         var input = new DataInputStream(snapshot);
+        input.skipNBytes(input.readInt());
         numbers.clear();
         for (int left = input.readInt(); left > 0; left--) {
             numbers.add(input.readLong());

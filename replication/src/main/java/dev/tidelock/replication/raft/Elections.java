@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * with the greater id drops its own campaign.
  */
 final class Elections {
+    /** The most election timeouts that a candidate waits for votes. */
+    static final int MAX_CANDIDACY_TIMEOUTS = 8;
+
     private final String self;
     private final long timeoutNanos;
     private final Runnable wake;
@@ -23,6 +26,9 @@ final class Elections {
     private long votedUntilNanos = heardNanos;
     private long gaveWayNanos;
     private String gaveWayTo = "";
+    private long candidacyTerm;
+    private long candidacyEndsNanos;
+    private int candidacyTimeouts = 1;
 
     /** Calls {@code wake} when a campaign may be due sooner than {@link #nanosUntilCampaign} said. */
     Elections(String self, long timeoutNanos, Runnable wake) {
@@ -48,6 +54,7 @@ final class Elections {
         campaignNanos = heardNanos;
         votedUntilNanos = heardNanos;
         gaveWayNanos = heardNanos - 2 * timeoutNanos;
+        candidacyTimeouts = 1;
     }
 
     /** Hears from a server, if it is the leader already. A copy that has just started has none. */
@@ -118,6 +125,20 @@ final class Elections {
         }
         leader = null;
         return campaignNanos - now;
+    }
+
+    /**
+     * Whether a candidate has waited long enough for votes. Each term without a leader doubles the wait, because an
+     * election takes three fsyncs in a row, and on a slow disk no fixed wait would do.
+     */
+    synchronized boolean candidacyIsOver(long term) {
+        long now = System.nanoTime();
+        if (term != candidacyTerm) {
+            candidacyTerm = term;
+            candidacyEndsNanos = now + candidacyTimeouts * timeoutNanos;
+            candidacyTimeouts = Math.min(2 * candidacyTimeouts, MAX_CANDIDACY_TIMEOUTS);
+        }
+        return now - candidacyEndsNanos >= 0;
     }
 
     /** Tries again soon, since the other copy may notice the loss a moment later; and less often as time goes by. */

@@ -31,6 +31,8 @@ public final class JRaftSetup {
 
     static final int HEARTBEATS_PER_TIMEOUT = 5;
 
+    private static final int SNAPSHOT_CHUNK_BYTES = 4 << 20;
+
     private JRaftSetup() {}
 
     /** The library reads these once, so call this before using any of its classes. */
@@ -40,11 +42,11 @@ public final class JRaftSetup {
             // These pools have no queue, and drop a task when they are at their limit.
             setIfAbsent("jraft." + pool + ".threadpool.size.max", "4096");
         }
-        for (String timer : List.of("vote_timer", "snapshot_timer", "scheduler")) {
-            setIfAbsent("jraft.timer.global_" + timer + "_workers", "1");
-        }
+        setIfAbsent("jraft.timer.global_scheduler_workers", "1");
         // Each thread would keep hundreds of send buffers, and the threads come and go.
         setIfAbsent("jraft.max_collector_size_per_thread", "0");
+        // It reads a chunk of a snapshot into a buffer that grows by this much, copying it each time.
+        setIfAbsent("jraft.byte_buf.size", Integer.toString(SNAPSHOT_CHUNK_BYTES));
         // It reports every retry. What an operator needs is logged by this package instead.
         setIfAbsent("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft", "error");
         setIfAbsent("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl", "off");
@@ -67,7 +69,6 @@ public final class JRaftSetup {
             setCatchupMargin(256);
             setSnapshotIntervalSecs(0);
             setSharedTimerPool(true);
-            setSharedVoteTimer(true);
             setSharedSnapshotTimer(true);
             // Neither is used: the sender chooses the threads.
             setRpcProcessorThreadPoolSize(1);
@@ -77,11 +78,10 @@ public final class JRaftSetup {
             RaftOptions raft = getRaftOptions();
             raft.setSyncMeta(true);
             raft.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
-            raft.setMaxElectionDelayMs(timeoutMillis / 2);
             raft.setDisruptorBufferSize(QUEUE_SIZE);
             raft.setDisruptorPublishEventWaitTimeoutSecs(Integer.MAX_VALUE);
             raft.setMaxAppendBufferSize(4 << 20);
-            raft.setMaxByteCountPerRpc(4 << 20);
+            raft.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
         }
     }
 
@@ -102,7 +102,7 @@ public final class JRaftSetup {
         }
     }
 
-    /** Silences two of the library's timers: {@link Elections} says when to campaign, and {@link Run} when to resign. */
+    /** Silences the library's election timers: {@link Elections} and {@link Run} keep those times. */
     @SPI(priority = 1)
     public static final class TimerFactory extends DefaultRaftTimerFactory {
         private static final Timer NEVER = new Timer() {
@@ -119,6 +119,11 @@ public final class JRaftSetup {
 
         @Override
         public Timer getElectionTimer(boolean shared, String name) {
+            return NEVER;
+        }
+
+        @Override
+        public Timer getVoteTimer(boolean shared, String name) {
             return NEVER;
         }
 

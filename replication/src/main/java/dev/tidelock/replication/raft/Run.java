@@ -136,10 +136,15 @@ final class Run {
         if (waitNanos > 0) {
             return waitNanos;
         }
-        if (!mayCampaign()) {
+        long term = node.term();
+        if (node.getNodeState() == State.STATE_CANDIDATE) {
+            if (elections.candidacyIsOver(term)) {
+                node.follow(term, "the election took too long");
+            }
+        } else if (!mayCampaign()) {
             // On the side, because a frozen peer is slow to fail, and the leader may come back meanwhile.
             campaign = campaign.isDone() ? Workers.run(gate::ask) : campaign;
-        } else if (node.getNodeState() == State.STATE_FOLLOWER && campaign.isDone()) {
+        } else if (campaign.isDone()) {
             campaign = Workers.run(node::campaign);
         }
         elections.campaigned();

@@ -51,7 +51,7 @@ final class Sender {
                         : 0;
         run.resting.end(to);
         call(to, request, timeout, options)
-                .thenApply(Wire::decode)
+                .thenApply(bytes -> heard(to, Wire.decode(bytes)))
                 .whenCompleteAsync(
                         (reply, failure) -> {
                             Message shown = noted(to, reply, sent, preVote);
@@ -64,6 +64,14 @@ final class Sender {
                         run.wire.lane(to));
     }
 
+    /** On the network thread, because the lane may be busy reading the log for this very follower. */
+    private Message heard(String from, Message reply) {
+        if (reply instanceof AppendEntriesResponse || reply instanceof RequestVoteResponse) {
+            run.progress.heardFrom(from);
+        }
+        return reply;
+    }
+
     private static boolean isAccepted(@Nullable Message reply) {
         return reply instanceof AppendEntriesResponse append && append.getSuccess();
     }
@@ -71,9 +79,6 @@ final class Sender {
     /** Learns what a reply, or the lack of one, says about its sender, and gives what the library should see. */
     private @Nullable Message noted(
             String from, @Nullable Message reply, Progress.@Nullable Sent sent, boolean preVote) {
-        if (reply instanceof AppendEntriesResponse || reply instanceof RequestVoteResponse) {
-            run.progress.heardFrom(from);
-        }
         if (sent != null) {
             run.progress.replied(from, sent, isAccepted(reply));
         }
@@ -99,9 +104,10 @@ final class Sender {
         if (request instanceof InstallSnapshotRequest install) {
             offeredSnapshots.put(to, install.getMeta());
         }
-        if (request instanceof AppendEntriesRequest) {
-            // The library would give a heartbeat half an election timeout, and a late reply is still a sign of life.
-            return run.wire.call(to, Wire.CONTROL_CHANNEL, request, Duration.ofNanos(4 * run.timeoutNanos));
+        if (request instanceof AppendEntriesRequest || request instanceof RequestVoteRequest) {
+            // Far longer than the library allows: a late reply is still a sign of life, or still a vote.
+            Duration patience = Duration.ofNanos(Elections.MAX_CANDIDACY_TIMEOUTS * run.timeoutNanos);
+            return run.wire.call(to, Wire.CONTROL_CHANNEL, request, patience);
         }
         int channel = request instanceof GetFileRequest ? Wire.SNAPSHOT_CHANNEL : Wire.CONTROL_CHANNEL;
         return run.wire.call(to, channel, request, timeout);
