@@ -168,9 +168,13 @@ final class Benchmark {
         for (String leader = first; millis.size() < times; ) {
             for (Child child : children.values()) {
                 child.commands().println("ready");
-                reports.take();
+                Objects.requireNonNull(reports.poll(40, TimeUnit.SECONDS), "a copy does not catch up");
             }
             Thread.sleep(2000 + random.nextInt(100));
+            for (String later = newLeaders.poll(); later != null; later = newLeaders.poll()) {
+                System.out.println("a failover without a fault");
+                leader = later;
+            }
             long startNanos = System.nanoTime();
             switch (fault) {
                 case "kill" -> child(leader).process().destroyForcibly();
