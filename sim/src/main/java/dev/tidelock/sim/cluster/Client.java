@@ -205,7 +205,7 @@ final class Client {
         }
 
         private void ask(Consumer<Session> request) {
-            out.send(() -> leader.input(unused -> request.accept(requireNonNull(session))));
+            out.send(() -> leader.input(_ -> request.accept(requireNonNull(session))));
         }
 
         private void hear(Runnable answer) {

@@ -74,7 +74,7 @@ final class Leadership {
         if (!deposed) {
             Turn turn = uncommitted.remove();
             shard.apply(requireNonNull(turn.record()));
-            input(unused -> turn.onCommit());
+            input(_ -> turn.onCommit());
         }
     }
 
