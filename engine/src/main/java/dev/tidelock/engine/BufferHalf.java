@@ -80,6 +80,10 @@ abstract sealed class BufferHalf {
         }
 
         void receive(Messages.Credit credit) {
+            if (credit.getReceived() > end.store.items().end()) {
+                // A later leader wrote those items, so this one is deposed and has yet to hear of it.
+                return;
+            }
             if (credit.getReceived() > end.store.items().start()) {
                 end.region.part.write(new Effect.Delivered(end.store.index(), credit.getReceived()));
             }

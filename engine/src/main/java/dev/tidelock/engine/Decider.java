@@ -223,8 +223,11 @@ final class Decider {
         }
     }
 
+    /** A fragment acknowledges every copy of a decision, but its holds must be let go only once. */
     private static void releaseFallen(Round round, Piece piece) {
-        round.shares.remove(piece);
+        if (round.shares.remove(piece) == null && !piece.isOwn()) {
+            return;
+        }
         round.holds.stream()
                 .filter(hold -> hold.end().piece == piece)
                 .forEach(hold -> hold.end().release(hold, false));
