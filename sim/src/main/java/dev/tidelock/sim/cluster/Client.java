@@ -3,50 +3,67 @@ package dev.tidelock.sim.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.engine.Caller;
-import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
-import dev.tidelock.verify.Call;
-import dev.tidelock.verify.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A service at one port. It pipelines, repeats what was not answered, says done, and records every call. */
+/** A service at one port. It pipelines, repeats what was not answered, says done, and can die and resume. */
 final class Client {
-    private static final long THINK_NANOS = 30 * Clock.MILLISECOND;
+    static final long THINK_NANOS = 30 * Clock.MILLISECOND;
 
     final Connector.Port port;
-    private final String name;
-    private final World world;
-    private final SplittableRandom random;
-    private final Shard shard;
+    final World world;
+    final SplittableRandom random;
+
     private final int window;
+    /** Whether it sends one operation at a time, which puts each in a round of its own, behind the one before. */
+    private final boolean trickles;
+
     private final boolean impatient;
+    /** The operations without an outcome. */
+    private final TreeSet<Long> unsettled = new TreeSet<>();
 
-    /** Operations without an outcome, by seq, with a put's value. */
-    private final TreeMap<Long, Optional<Value>> unsettled = new TreeMap<>();
-
+    private final Map<Long, Value> items = new HashMap<>();
+    private final List<Connection> connections = new ArrayList<>();
+    private String name;
+    private int life;
     private long nextSeq = 1;
+    private long highestSettled;
+    private long doneSent;
+    private long doneSaved;
     private int operationsLeft;
-    private @Nullable Connection connection;
+    private boolean resuming;
+    /** The connection that new operations go to. Any others only repeat. */
+    private @Nullable Connection main;
 
-    Client(World world, Connector.Port port, String name, Shard shard, SplittableRandom random) {
+    Client(World world, Connector.Port port, SplittableRandom random) {
         this.world = world;
         this.port = port;
-        this.name = name;
-        this.shard = shard;
+        this.name = world.newClientName();
         this.random = random;
-        this.window = 1 + random.nextInt(4);
+        this.window = 1 + random.nextInt(random.nextBoolean() ? 4 : 12);
+        this.trickles = random.nextBoolean();
         this.impatient = random.nextInt(3) == 0;
-        world.clock.after(random.nextLong(THINK_NANOS), this::connect);
+        connectLater();
+    }
+
+    String name() {
+        return name;
+    }
+
+    /** Counts the client's deaths. What an earlier life sent, and has not arrived, never will. */
+    int life() {
+        return life;
     }
 
     boolean isWaiting() {
@@ -54,7 +71,7 @@ final class Client {
     }
 
     Value firstWaitingItem() {
-        return unsettled.firstEntry().getValue().orElseThrow();
+        return requireNonNull(items.get(unsettled.first()));
     }
 
     void issue(int operations) {
@@ -62,27 +79,134 @@ final class Client {
         think();
     }
 
-    /** Drops the connection, as a crash or a network fault would, and makes a new one. */
     void disconnect() {
-        if (connection != null) {
-            connection.close();
-            connection = null;
-            world.clock.after(random.nextLong(THINK_NANOS), this::connect);
+        if (main != null) {
+            drop(main, 0);
+        }
+    }
+
+    void cancel() {
+        if (main != null) {
+            world.count("client cancels");
+            main.ask(Session::cancel);
+        }
+    }
+
+    /** Repeats the open operations through a second session, as a client does that suspects its server. */
+    void repeatElsewhere() {
+        if (!resuming && isWaiting()) {
+            open().ifPresent(second -> {
+                world.count("client repeats through a second session");
+                world.clock.after(random.nextLong(10 * THINK_NANOS), () -> drop(second, 0));
+            });
+        }
+    }
+
+    /** Dies without closing its connections, and comes back to ask where it stands. */
+    void die() {
+        resuming = true;
+        endLife();
+    }
+
+    /** Has the shard erase it, whatever is still open, and goes on under a new name. */
+    void retire() {
+        if (main != null) {
+            world.count("client is forgotten");
+            main.forget();
+            endLife();
+            name = world.newClientName();
+            unsettled.clear();
+            items.clear();
+            nextSeq = 1;
+            highestSettled = 0;
+            doneSent = 0;
+            doneSaved = 0;
+            resuming = false;
+            think();
         }
     }
 
     /** Records what is still unanswered. */
     void finish() {
-        if (connection != null) {
-            connection.abandonCalls();
+        connections.forEach(Connection::abandon);
+    }
+
+    /** Closes a connection, of which its shard hears after the delay. */
+    void drop(Connection connection, long delayNanos) {
+        if (connections.remove(connection)) {
+            connection.close(delayNanos);
+        }
+        if (connection == main) {
+            main = null;
+            connectLater();
         }
     }
 
-    private void connect() {
-        shard.someLeader()
-                .ifPresentOrElse(
-                        leader -> connection = new Connection(leader),
-                        () -> world.clock.after(THINK_NANOS, this::connect));
+    void opened(Connection connection, long shardNextSeq, long shardDone) {
+        checkState(
+                connection.doneSavedBefore <= shardDone && shardDone <= doneSent && shardNextSeq <= nextSeq,
+                "%s, whose done is between %s and %s, opened at done %s and next seq %s",
+                name,
+                connection.doneSavedBefore,
+                doneSent,
+                shardDone,
+                shardNextSeq);
+        if (resuming && connection == main) {
+            checkState(shardNextSeq > highestSettled, "%s resumed at %s, which was answered", name, shardNextSeq);
+            world.count("client resumes");
+            resuming = false;
+            // Outcomes that are kept must be read again as they were, and a seq that is free may take another value.
+            LongStream.range(Math.max(shardDone, doneSent) + 1, shardNextSeq).forEach(unsettled::add);
+            unsettled.tailSet(shardNextSeq).forEach(this::drawItem);
+            unsettled.forEach(seq -> send(connection, seq));
+        }
+    }
+
+    void settled(long seq) {
+        highestSettled = Math.max(highestSettled, seq);
+        if (unsettled.remove(seq)) {
+            world.settled++;
+            think();
+        }
+    }
+
+    void unknown(Connection connection, long seq) {
+        if (connection == main && unsettled.contains(seq)) {
+            send(connection, seq);
+        }
+    }
+
+    void gone(long seq) {
+        checkState(seq <= doneSent, "%s was told that %s is gone, though its done is %s", name, seq, doneSent);
+    }
+
+    void doneSaved(long seq) {
+        doneSaved = Math.max(doneSaved, seq);
+    }
+
+    private void endLife() {
+        life++;
+        List.copyOf(connections).forEach(connection -> drop(connection, random.nextLong(10 * THINK_NANOS)));
+    }
+
+    private void connectLater() {
+        world.clock.after(random.nextLong(THINK_NANOS), () -> {
+            main = open().orElse(null);
+            if (main == null) {
+                connectLater();
+            }
+        });
+    }
+
+    private Optional<Connection> open() {
+        return world.shardOf(port.name()).someLeader().map(leader -> {
+            Connection connection = new Connection(this, leader, resuming, doneSaved);
+            connections.add(connection);
+            if (!resuming) {
+                unsettled.forEach(seq -> send(connection, seq));
+            }
+            return connection;
+        });
     }
 
     private void think() {
@@ -90,130 +214,28 @@ final class Client {
             while (operationsLeft > 0 && unsettled.size() < window) {
                 operationsLeft--;
                 long seq = nextSeq++;
-                unsettled.put(seq, port.operation() == Operation.PUT ? Optional.of(world.newItem()) : Optional.empty());
-                if (connection != null) {
-                    connection.send(seq);
+                unsettled.add(seq);
+                drawItem(seq);
+                if (main != null && !resuming) {
+                    send(main, seq);
+                }
+                if (trickles) {
+                    think();
+                    break;
                 }
             }
         });
     }
 
-    private final class Connection implements Caller {
-        private final Leadership leader;
-        private final Pipe out = new Pipe(world.clock, random, Clock.MILLISECOND);
-        private final Pipe in = new Pipe(world.clock, random, Clock.MILLISECOND);
-        private final Map<Long, Call> calls = new TreeMap<>();
-        private @Nullable Session session;
-
-        Connection(Leadership leader) {
-            this.leader = leader;
-            leader.onEnd(() -> hear(Client.this::disconnect));
-            out.send(() -> leader.input(engine -> session = engine.open(World.NAME, port.name(), name, false, this)));
-            unsettled.keySet().forEach(this::send);
+    private void drawItem(long seq) {
+        if (port.operation() == Operation.PUT) {
+            items.put(seq, world.newItem());
         }
+    }
 
-        void send(long seq) {
-            Value value = requireNonNull(unsettled.get(seq)).orElse(null);
-            long timeoutNanos =
-                    impatient && world.timeoutsAllowed ? random.nextLong(2 * THINK_NANOS) : Session.NO_TIMEOUT;
-            calls.put(
-                    seq,
-                    new Call(
-                            port.operation(),
-                            World.NAME + "/" + port.name(),
-                            name,
-                            seq,
-                            value,
-                            world.clock.nanos(),
-                            Call.NEVER,
-                            Outcome.UNKNOWN,
-                            null));
-            long done = unsettled.firstKey() - 1;
-            ask(open -> {
-                open.done(done);
-                if (value == null) {
-                    open.take(seq, timeoutNanos);
-                } else {
-                    open.put(seq, value, timeoutNanos);
-                }
-            });
-        }
-
-        void close() {
-            for (long seq : List.copyOf(calls.keySet())) {
-                record(seq, Outcome.UNKNOWN, null, null);
-            }
-            ask(Session::close);
-        }
-
-        void abandonCalls() {
-            calls.values().forEach(world.history::add);
-            calls.clear();
-        }
-
-        @Override
-        public void opened(Operation operation, long next, long done) {
-            checkState(operation == port.operation(), "%s opened as %s", port, operation);
-        }
-
-        @Override
-        public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
-            hear(() -> settle(seq, Outcome.COMPLETED, Long.toHexString(step), value));
-        }
-
-        @Override
-        public void refused(long seq, String reason) {
-            hear(() -> settle(seq, Outcome.REFUSED, null, null));
-        }
-
-        @Override
-        public void unknown(long seq, String reason) {
-            hear(() -> {
-                record(seq, Outcome.UNKNOWN, null, null);
-                send(seq);
-            });
-        }
-
-        @Override
-        public void rejected(long seq, Problem problem, String message) {
-            hear(() -> failed(problem, message));
-        }
-
-        @Override
-        public void doneSaved(long seq) {}
-
-        @Override
-        public void failed(Problem problem, String message) {
-            hear(() -> {
-                checkState(problem == Problem.NO_SUCH_PORT, "%s at %s was told %s: %s", name, port, problem, message);
-                disconnect();
-            });
-        }
-
-        private void settle(long seq, Outcome outcome, @Nullable String step, @Nullable Value value) {
-            record(seq, outcome, step, value);
-            unsettled.remove(seq);
-            world.settled++;
-            think();
-        }
-
-        private void record(long seq, Outcome outcome, @Nullable String step, @Nullable Value taken) {
-            Call call = requireNonNull(calls.remove(seq), "an answer came twice");
-            Value value = taken == null ? call.value() : taken;
-            world.history.add(new Call(
-                    call.op(), call.port(), name, seq, value, call.sentNs(), world.clock.nanos(), outcome, step));
-        }
-
-        private void ask(Consumer<Session> request) {
-            out.send(() -> leader.input(_ -> request.accept(requireNonNull(session))));
-        }
-
-        private void hear(Runnable answer) {
-            in.send(() -> {
-                if (connection == this) {
-                    answer.run();
-                }
-            });
-        }
+    private void send(Connection connection, long seq) {
+        doneSent = unsettled.first() - 1;
+        long timeoutNanos = impatient && world.timeoutsAllowed ? random.nextLong(2 * THINK_NANOS) : Session.NO_TIMEOUT;
+        connection.request(seq, items.get(seq), timeoutNanos, doneSent);
     }
 }

@@ -2,19 +2,26 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Turn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One term of a shard: the real engine, hosted over a model of the log. */
 final class Leadership {
+    private static final int TURNS_BETWEEN_COMPARISONS = 50;
+
     private final Shard shard;
+    private final World world;
     private final Clock clock;
     private final SplittableRandom random;
     private final Engine engine;
@@ -27,9 +34,10 @@ final class Leadership {
     private boolean deposed;
     private boolean ended;
 
-    Leadership(Shard shard, Clock clock, SplittableRandom random, Engine engine) {
+    Leadership(Shard shard, World world, SplittableRandom random, Engine engine) {
         this.shard = shard;
-        this.clock = clock;
+        this.world = world;
+        this.clock = world.clock;
         this.random = random;
         this.engine = engine;
         this.commits = new Pipe(clock, random, (1 + random.nextLong(12)) * Clock.MILLISECOND);
@@ -45,7 +53,11 @@ final class Leadership {
     }
 
     void onEnd(Runnable work) {
-        onEnd.add(work);
+        if (ended) {
+            work.run();
+        } else {
+            onEnd.add(work);
+        }
     }
 
     void input(Consumer<Engine> input) {
@@ -53,28 +65,64 @@ final class Leadership {
         wakeAt(clock.nanos() + (random.nextBoolean() ? 0 : random.nextLong(Clock.MILLISECOND)));
     }
 
+    void receive(ByteString frame) {
+        pass(() -> Moments.ofFrame(shard.id, frame, false));
+        input(_ -> engine.receive(frame));
+    }
+
     void pause(long durationNanos) {
         pausedUntilNanos = clock.nanos() + durationNanos;
     }
 
-    /** Another term begins. Some of the records in flight made it into the log, and this leader hears of none. */
-    void depose() {
+    /** The leader goes on talking, but nothing new commits for a while. */
+    void stallLog(long durationNanos) {
+        commits.stall(durationNanos);
+    }
+
+    /** Ends the term. The leader runs on for {@code lingerNanos}, and the next starts after {@code gapNanos}. */
+    void fall(long lingerNanos, long gapNanos) {
+        fall(lingerNanos, gapNanos, random.nextInt(uncommitted.size() + 1));
+    }
+
+    /** So many of the records in flight make it into the log, and this leader hears of none. */
+    private void fall(long lingerNanos, long gapNanos, int surviving) {
         deposed = true;
-        for (int surviving = random.nextInt(uncommitted.size() + 1); surviving > 0; surviving--) {
-            shard.apply(requireNonNull(uncommitted.remove().record()));
+        uncommitted.stream().limit(surviving).forEach(turn -> shard.apply(requireNonNull(turn.record())));
+        shard.electAfter(gapNanos);
+        if (lingerNanos == 0) {
+            end();
+        } else {
+            clock.after(lingerNanos, this::end);
         }
     }
 
-    void end() {
+    private void end() {
         ended = true;
         onEnd.forEach(Runnable::run);
+    }
+
+    private void pass(Supplier<Set<String>> moments) {
+        pass(moments, () -> random.nextInt(uncommitted.size() + 1));
+    }
+
+    private void pass(Supplier<Set<String>> moments, Supplier<Integer> surviving) {
+        if (!deposed) {
+            world.tripwire
+                    .trips(moments)
+                    .ifPresent(
+                            lingerNanos -> fall(lingerNanos, random.nextLong(30 * Clock.MILLISECOND), surviving.get()));
+        }
     }
 
     private void commitNext() {
         if (!deposed) {
             Turn turn = uncommitted.remove();
-            shard.apply(requireNonNull(turn.record()));
-            input(_ -> turn.onCommit());
+            ByteString record = requireNonNull(turn.record());
+            shard.apply(record);
+            input(_ -> {
+                turn.onCommit();
+                pass(() -> Moments.ofRecord(record, Moments.Fate.SAVED));
+            });
         }
     }
 
@@ -96,15 +144,40 @@ final class Leadership {
             wakeAt(pausedUntilNanos);
             return;
         }
-        while (!inbox.isEmpty()) {
+        while (!inbox.isEmpty() && !ended) {
             inbox.remove().run();
         }
-        Turn turn = engine.turn(clock.nanos());
-        turn.frames().forEach(shard::send);
-        if (turn.record() != null) {
+        if (!ended) {
+            perform(engine.turn(clock.nanos()));
+            wakeAt(Math.max(engine.nextTurnNanos(), clock.nanos() + Clock.MILLISECOND / 10));
+        }
+    }
+
+    private void perform(Turn turn) {
+        ByteString record = turn.record();
+        if (record != null) {
             uncommitted.add(turn);
             commits.send(this::commitNext);
+            pass(() -> Moments.ofRecord(record, Moments.Fate.LOST), () -> random.nextInt(uncommitted.size()));
+            pass(() -> Moments.ofRecord(record, Moments.Fate.SAVED_UNHEARD), uncommitted::size);
+            if (random.nextInt(TURNS_BETWEEN_COMPARISONS) == 0) {
+                engine.admin().report().forEach(this::compareWithFollower);
+            }
         }
-        wakeAt(Math.max(engine.nextTurnNanos(), clock.nanos() + Clock.MILLISECOND / 10));
+        for (Turn.Frame frame : turn.frames()) {
+            if (!ended) {
+                world.network.send(shard.id, frame);
+                pass(() -> Moments.ofFrame(shard.id, frame.bytes(), true));
+            }
+        }
+    }
+
+    private void compareWithFollower(PartReport part) {
+        Comparison comparison = new Comparison(engine.admin(), part, world);
+        commits.send(() -> {
+            if (!deposed) {
+                comparison.readFollower(world.auditor.saved(shard.id));
+            }
+        });
     }
 }

@@ -2,15 +2,19 @@ package dev.tidelock.sim.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** Strikes at random. Each run draws its own mix of faults, so that some runs have few kinds and go deep in those. */
 final class Nemesis {
+    private static final List<Consumer<Client>> CLIENT_TROUBLES =
+            List.of(Client::disconnect, Client::die, Client::cancel, Client::repeatElsewhere, Client::retire);
+
     private final World world;
     private final SplittableRandom random;
-    private final List<Shard> shards;
     private final List<Runnable> faults = new ArrayList<>();
     private final long meanGapNanos;
     private boolean active = true;
@@ -18,13 +22,27 @@ final class Nemesis {
     Nemesis(World world, SplittableRandom random) {
         this.world = world;
         this.random = random;
-        this.shards = List.copyOf(world.shards.values());
         this.meanGapNanos = (20 + random.nextLong(200)) * Clock.MILLISECOND;
         for (Runnable fault : List.<Runnable>of(
-                this::crash, this::crash, this::depose, this::pause, this::cut, this::disconnect, this::garble)) {
+                this::crash,
+                this::trip,
+                this::trip,
+                this::depose,
+                this::pause,
+                this::stallLog,
+                this::cut,
+                this::garble,
+                this::troubleClient,
+                this::troubleClient)) {
             if (random.nextBoolean()) {
                 faults.add(fault);
             }
+        }
+        if (random.nextInt(4) == 0) {
+            faults.add(world.operator::redeploy);
+        }
+        if (random.nextInt(4) == 0) {
+            garble();
         }
         if (!faults.isEmpty()) {
             strikeLater();
@@ -33,6 +51,7 @@ final class Nemesis {
 
     void stop() {
         active = false;
+        world.tripwire.disarm();
         world.network.setMishapChance(0);
         world.network.heal();
     }
@@ -64,15 +83,28 @@ final class Nemesis {
     }
 
     private void crash() {
-        pick(shards).changeLeader(0, millisUpTo(100));
+        someLeader().ifPresent(leader -> leader.fall(0, millisUpTo(100)));
+    }
+
+    /** Most of the time nothing is in flight, so this waits for one of the next moments of a round. */
+    private void trip() {
+        world.tripwire.arm(random.nextInt(30), random.nextBoolean() ? 0 : millisUpTo(300));
     }
 
     private void depose() {
-        pick(shards).changeLeader(millisUpTo(300), millisUpTo(30));
+        someLeader().ifPresent(leader -> leader.fall(millisUpTo(300), millisUpTo(30)));
     }
 
     private void pause() {
-        pick(shards).leader().ifPresent(leader -> leader.pause(millisUpTo(random.nextBoolean() ? 100 : 900)));
+        someLeader().ifPresent(leader -> leader.pause(millisUpTo(random.nextBoolean() ? 100 : 900)));
+    }
+
+    private void stallLog() {
+        someLeader().ifPresent(leader -> leader.stallLog(millisUpTo(random.nextBoolean() ? 100 : 500)));
+    }
+
+    private Optional<Leadership> someLeader() {
+        return pick(List.copyOf(world.shards.values())).leader();
     }
 
     private void cut() {
@@ -82,9 +114,9 @@ final class Nemesis {
         }
     }
 
-    private void disconnect() {
+    private void troubleClient() {
         if (!world.clients.isEmpty()) {
-            pick(world.clients).disconnect();
+            pick(CLIENT_TROUBLES).accept(pick(world.clients));
         }
     }
 

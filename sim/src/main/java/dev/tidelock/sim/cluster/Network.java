@@ -1,11 +1,10 @@
 package dev.tidelock.sim.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.engine.Turn;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -49,9 +48,9 @@ final class Network {
         Way way = new Way(from, frame.shard());
         Runnable deliver = () -> {
             if (!cut.contains(way)) {
-                requireNonNull(shards.get(way.to()))
-                        .someLeader()
-                        .ifPresent(leader -> leader.input(engine -> engine.receive(frame.bytes())));
+                Optional.ofNullable(shards.get(way.to()))
+                        .flatMap(Shard::someLeader)
+                        .ifPresent(leader -> leader.receive(frame.bytes()));
             }
         };
         if (random.nextDouble() < mishapChance) {

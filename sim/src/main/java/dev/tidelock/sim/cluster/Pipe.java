@@ -15,6 +15,10 @@ final class Pipe {
         this.longestNanos = longestNanos;
     }
 
+    void stall(long durationNanos) {
+        lastNanos = Math.max(lastNanos, clock.nanos() + durationNanos);
+    }
+
     void send(Runnable work) {
         lastNanos = Math.max(lastNanos, clock.nanos() + 1 + random.nextLong(longestNanos));
         clock.at(lastNanos, work);

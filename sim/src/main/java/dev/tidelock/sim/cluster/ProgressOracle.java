@@ -1,7 +1,5 @@
 package dev.tidelock.sim.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.automaton.Automaton;
 import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Step;
@@ -35,8 +33,9 @@ final class ProgressOracle {
     ProgressOracle(World world, Set<Integer> side) {
         this.world = world;
         for (int shard : side) {
-            PartStore part = requireNonNull(world.shards.get(shard)).saved().part(World.DEPLOYMENT);
-            parts.put(shard, part);
+            world.auditor.saved(shard, world.operator.deployment()).ifPresent(part -> parts.put(shard, part));
+        }
+        for (PartStore part : parts.values()) {
             for (Effect.Prepare share : part.prepared()) {
                 share.holds()
                         .forEach(held -> inDoubt.add(

@@ -7,12 +7,16 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Value;
 import dev.tidelock.treo.Treo;
+import dev.tidelock.verify.reference.ConnectorBuilder;
 import dev.tidelock.verify.reference.RandomConnectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,18 +43,44 @@ record Scenario(Connector connector, Plan plan) {
             .map(Scenario::compile)
             .toList();
 
+    /** A large buffer that starts nearly full, so that its decider counts on credit that has yet to arrive. */
+    private static final Scenario BACKLOG = placed(
+            new ConnectorBuilder()
+                    .sync("a", "m")
+                    .sync("b", "m")
+                    .fifo(
+                            128,
+                            "m",
+                            "out",
+                            IntStream.range(-126, 0)
+                                    .mapToObj(item -> Value.json("" + item))
+                                    .toArray(Value[]::new))
+                    .ports("a b", "out"),
+            Map.of("a", 0, "b", 1, "m", 2, "out", 3));
+
+    /** A route so long that its rounds are spaced. */
+    private static final Scenario CORRIDOR = placed(
+            compile("(h[0], h[18]) { { sync(h[i - 1], h[i]) | i : <1..18> } }"),
+            IntStream.rangeClosed(0, 18).boxed().collect(Collectors.toMap(hop -> "h[" + hop + "]", hop -> hop)));
+
     static Scenario draw(SplittableRandom random) {
+        if (random.nextInt(50) == 0) {
+            return random.nextInt(4) == 0 ? CORRIDOR : BACKLOG;
+        }
         Connector connector = random.nextInt(3) == 0
                 ? SHAPES.get(random.nextInt(SHAPES.size()))
                 : RandomConnectors.generate(random.nextLong());
-        List<ShardSlot> slots = IntStream.range(0, 2 + random.nextInt(5))
-                .mapToObj(id -> new ShardSlot(id, "s" + id, "m" + id, false, 0))
-                .toList();
-        List<PlacementRule> rules = connector.nodes().stream()
-                .filter(node -> !node.contains("/") && random.nextInt(5) > 0)
-                .map(node -> new PlacementRule(node, "s" + random.nextInt(slots.size()), null, false))
-                .toList();
-        return new Scenario(connector, Planner.plan(World.NAME, World.DEPLOYMENT, connector, rules, slots));
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
+
+    /** Places each node on the shard whose number {@code shards} gives for it, or leaves that to the planner. */
+    static Scenario placed(Connector connector, Map<String, Integer> shards) {
+        int count = shards.values().stream().max(Integer::compare).orElse(0) + 1;
+        return new Scenario(connector, plan(connector, 1, shards, count));
+    }
+
+    Plan placeAgain(long deployment, SplittableRandom random) {
+        return placeAtRandom(connector, deployment, random);
     }
 
     /** The connector's own ports, and the one for dead letters if it has that. */
@@ -62,7 +92,26 @@ record Scenario(Connector connector, Plan plan) {
         return ports;
     }
 
-    private static Connector compile(String definition) {
+    private static Plan placeAtRandom(Connector connector, long deployment, SplittableRandom random) {
+        int count = 2 + random.nextInt(5);
+        Map<String, Integer> shards = new TreeMap<>();
+        connector.nodes().stream()
+                .filter(node -> !node.contains("/") && random.nextInt(5) > 0)
+                .forEach(node -> shards.put(node, random.nextInt(count)));
+        return plan(connector, deployment, shards, count);
+    }
+
+    private static Plan plan(Connector connector, long deployment, Map<String, Integer> shards, int count) {
+        List<ShardSlot> slots = IntStream.range(0, count)
+                .mapToObj(id -> new ShardSlot(id, "s" + id, "m" + id, false, 0))
+                .toList();
+        List<PlacementRule> rules = new ArrayList<>();
+        new TreeMap<>(shards).forEach((node, shard) -> rules.add(new PlacementRule(node, "s" + shard, null, false)));
+        return Planner.plan(World.NAME, deployment, connector, rules, slots);
+    }
+
+    /** Compiles a component's parameters and body, such as {@code (a, b) { sync(a, b) }}. */
+    static Connector compile(String definition) {
         StringBuilder text = new StringBuilder();
         for (String component : List.of(
                 "sync",

@@ -2,12 +2,14 @@ package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.verify.Findings;
 import dev.tidelock.verify.HistoryChecker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -34,42 +36,77 @@ public final class Simulation {
     private final Scenario scenario;
     private final World world;
 
-    private Simulation(long seed) {
-        random = new SplittableRandom(seed);
-        scenario = Scenario.draw(random.split());
-        world = new World(scenario, random.split());
+    private Simulation(Scenario scenario, SplittableRandom random) {
+        this.random = random;
+        this.scenario = scenario;
+        this.world = new World(scenario, random.split());
+        for (Connector.Port port : scenario.ports()) {
+            for (int count = random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
+                world.clients.add(new Client(world, port, random.split()));
+            }
+        }
     }
 
     /** Throws, naming the seed, if a promise or an invariant is broken. */
     public static Summary run(long seed) {
-        Simulation simulation = new Simulation(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        Scenario scenario = Scenario.draw(random.split());
         try {
-            return simulation.run();
+            return new Simulation(scenario, random).runWithFaults();
         } catch (RuntimeException e) {
-            throw new AssertionError(
-                    "seed " + seed + " fails; replay it with -Dsim.first=" + seed + " -Dsim.seeds=1\n"
-                            + simulation.world.plan.parts(),
-                    e);
+            throw new AssertionError("seed " + seed + " fails: " + scenario, e);
         }
     }
 
-    private Summary run() {
-        Nemesis nemesis = new Nemesis(world, random.split());
-        issueOperations(20);
-        world.clock.runFor(SECOND + random.nextLong(SECOND));
-        nemesis.stop();
+    /**
+     * A run whose only fault is that a leader falls at one of its {@link Moments}. Until then, all runs with the same
+     * seed go alike.
+     *
+     * @return empty if the run has fewer moments than that
+     */
+    static Optional<Summary> runWithOneFall(Scenario scenario, long seed, int moment, long lingerNanos) {
+        Simulation simulation = new Simulation(scenario, new SplittableRandom(seed));
+        World world = simulation.world;
+        world.tripwire.arm(moment, lingerNanos);
+        world.clients.forEach(client -> client.issue(5));
+        world.clock.runFor(SECOND);
         world.timeoutsAllowed = false;
+        boolean fell = !world.tripwire.isArmed();
+        world.tripwire.disarm();
+        Summary summary = simulation.finish();
+        return fell ? Optional.of(summary) : Optional.empty();
+    }
 
+    private Summary runWithFaults() {
+        Nemesis nemesis = new Nemesis(world, random.split());
+        // Load comes in waves, or most faults would strike a cluster that has nothing left to do.
+        for (int waves = 2 + random.nextInt(3); waves > 0; waves--) {
+            issueOperations(12);
+            world.clock.runFor(random.nextLong(SECOND));
+        }
+        nemesis.stop();
+        awaitOperator();
+        world.timeoutsAllowed = false;
         issueOperations(8);
         world.clock.runFor(random.nextLong(SECOND / 5));
         checkProgress(nemesis.partition());
-
         world.network.heal();
+        return finish();
+    }
+
+    private void awaitOperator() {
+        long deadlineNanos = world.clock.nanos() + 2 * SETTLE_NANOS;
+        while (world.operator.isBusy()) {
+            checkState(world.clock.nanos() < deadlineNanos, "a redeploy does not end after healing");
+            world.clock.runFor(SECOND / 50);
+        }
+    }
+
+    private Summary finish() {
         issueOperations(4);
         checkProgress(List.of(world.shards.keySet()));
-
         world.clients.forEach(Client::finish);
-        HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector()));
+        HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector())).fresh(true);
         world.history.forEach(checker::add);
         Findings findings = checker.check();
         checkState(findings.violations().isEmpty(), "%s", findings.violations());

@@ -2,9 +2,6 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.compiler.Plan;
-import dev.tidelock.model.Connector;
-import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import java.util.ArrayList;
@@ -16,51 +13,65 @@ import java.util.TreeMap;
 /** A simulated cluster with one connector deployed, and its clients. */
 final class World {
     static final String NAME = "c";
-    static final long DEPLOYMENT = 1;
 
     final Clock clock = new Clock();
     final Map<Integer, Shard> shards = new TreeMap<>();
     final List<Client> clients = new ArrayList<>();
     final List<Call> history = new ArrayList<>();
+    final Auditor auditor = new Auditor();
+    final Tripwire tripwire = new Tripwire(this);
     final Network network;
-    final Plan plan;
+    final Operator operator;
     boolean timeoutsAllowed = true;
-
     /** Operations whose clients have heard an outcome. */
     long settled;
 
+    private final SplittableRandom random;
+    private final Map<String, Long> counts = new TreeMap<>();
     private int items;
+    private int names;
 
+    /** Returns once the connector is deployed. */
     World(Scenario scenario, SplittableRandom random) {
-
-        this.plan = scenario.plan();
+        this.random = random;
         this.network = new Network(clock, random.split(), shards);
-        for (Part part : plan.parts()) {
-            Shard shard = new Shard(part.shard(), clock, random.split(), network);
-            shards.put(part.shard(), shard);
-            clock.after(
-                    random.nextLong(20 * Clock.MILLISECOND),
-                    () -> shard.leader()
-                            .orElseThrow()
-                            .input(engine -> engine.admin().install(part, List.of(), () -> {})));
+        this.operator = new Operator(this, scenario, random.split());
+        operator.deploy();
+        while (operator.isBusy()) {
+            clock.runFor(Clock.MILLISECOND);
         }
-        clock.runFor(60 * Clock.MILLISECOND);
-        for (Connector.Port port : scenario.ports()) {
-            Shard shard = requireNonNull(shards.get(plan.portShards().get(port.name())));
-            for (int count = random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
-                clients.add(new Client(this, port, "client-" + clients.size(), shard, random.split()));
-            }
-        }
+    }
+
+    static void addCounts(Map<String, Long> counts, Map<String, Long> totals) {
+        counts.forEach((name, count) -> totals.merge(name, count, Long::sum));
+    }
+
+    /** A shard starts when it is first needed. */
+    Shard shard(int id) {
+        return shards.computeIfAbsent(id, _ -> new Shard(id, this, random.split()));
+    }
+
+    Shard shardOf(String port) {
+        return shard(requireNonNull(operator.plan().portShards().get(port), port));
     }
 
     Value newItem() {
         return Value.json(Integer.toString(++items));
     }
 
+    String newClientName() {
+        return "client-" + ++names;
+    }
+
+    /** Notes that something has happened which a test wants to see happen. */
+    void count(String event) {
+        counts.merge(event, 1L, Long::sum);
+    }
+
+    /** Those events, and the counters of all engines. */
     Map<String, Long> counters() {
-        Map<String, Long> totals = new TreeMap<>();
-        shards.values()
-                .forEach(shard -> shard.counters().forEach((name, count) -> totals.merge(name, count, Long::sum)));
+        Map<String, Long> totals = new TreeMap<>(counts);
+        shards.values().forEach(shard -> addCounts(shard.counters(), totals));
         return totals;
     }
 }

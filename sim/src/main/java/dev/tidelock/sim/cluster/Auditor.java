@@ -1,0 +1,171 @@
+package dev.tidelock.sim.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.RecordReader;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.store.Store;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Value;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads every shard's log as it commits, and checks at each effect what must hold between shards. It finds a breach
+ * when it happens, even if no client would ever see it.
+ */
+final class Auditor {
+    private record Round(long deployment, RoundId id) {}
+
+    private record Share(Round round, int shard) {}
+
+    private record Seq(String client, long seq) {}
+
+    private record Settlement(
+            long step, @Nullable Value value, @Nullable String refusal) {}
+
+    private final Map<Integer, Store> stores = new TreeMap<>();
+    private final Map<Round, Integer> prefixes = new HashMap<>();
+    private final Set<Share> everPrepared = new HashSet<>();
+    private final Map<Seq, Settlement> settlements = new HashMap<>();
+    private long deployment;
+
+    /** The shard's committed state, as a follower that never restarted has it. */
+    Store saved(int shard) {
+        return stores.computeIfAbsent(shard, Store::new);
+    }
+
+    Optional<PartStore> saved(int shard, long wanted) {
+        return saved(shard).parts().stream()
+                .filter(part -> part.part().deployment() == wanted)
+                .findFirst();
+    }
+
+    void apply(int shard, ByteString record) {
+        Store store = saved(shard);
+        RecordReader.read(record, effect -> {
+            switch (effect) {
+                case Effect.Select select -> deployment = select.deployment();
+                case Effect.Install install -> deployment = install.part().deployment();
+                case Effect.ReserveSteps _ -> {}
+                default -> check(store.part(deployment), effect);
+            }
+            store.apply(effect);
+        });
+        store.parts().forEach(this::checkSplitBuffers);
+    }
+
+    /** An answer is leaving a shard. It must be what the logs have settled. */
+    void checkSaved(String client, long seq, long step, @Nullable Value value, @Nullable String refusal) {
+        Settlement told = new Settlement(step, value, refusal);
+        Settlement saved = settlements.get(new Seq(client, seq));
+        checkState(told.equals(saved), "%s was told %s of seq %s, but the logs have %s", client, told, seq, saved);
+    }
+
+    private void check(PartStore part, Effect effect) {
+        switch (effect) {
+            case Effect.Use use -> {
+                EndStore end = part.ends().get(use.end());
+                if (end.end().kind().port()) {
+                    settle(end, use, end.ledger(use.lane()).nextSeq());
+                }
+            }
+            case Effect.Prepare prepare -> {
+                Share share = new Share(round(prepare.round()), part.part().shard());
+                checkState(everPrepared.add(share), "%s was prepared twice", share);
+            }
+            case Effect.Commit commit -> {
+                decide(commit.round(), commit.prefix());
+                forEachShare(commit.round(), (voter, share) -> settle(voter, share, commit.prefix()));
+            }
+            case Effect.Resolve resolve -> {
+                checkState(
+                        resolve.prefix() == 0 || prefixes.containsKey(round(resolve.round())),
+                        "%s came before its decision was saved",
+                        resolve);
+                decide(resolve.round(), resolve.prefix());
+            }
+            case Effect.Settle settle ->
+                forEachShare(settle.round(), (voter, _) -> {
+                    throw new IllegalStateException(
+                            settle + " came while shard " + voter.part().shard() + " was in doubt");
+                });
+            default -> {}
+        }
+    }
+
+    private void decide(RoundId id, int prefix) {
+        int first = prefixes.computeIfAbsent(round(id), _ -> prefix);
+        checkState(first == prefix, "%s ended with %s steps at one shard, and %s at another", id, first, prefix);
+    }
+
+    private void settle(PartStore voter, Effect.Prepare share, int prefix) {
+        for (Effect.Held held : share.holds()) {
+            EndStore end = voter.ends().get(held.use().end());
+            if (held.step() < prefix && !held.reason() && end.end().kind().port()) {
+                settle(end, held.use(), held.index());
+            }
+        }
+    }
+
+    /** A redeploy writes kept outcomes again, so the same settlement may come twice. */
+    private void settle(EndStore port, Effect.Use use, long number) {
+        Seq seq = new Seq(port.ledger(use.lane()).client(), number);
+        Settlement now = new Settlement(use.refusal() == null ? use.step() : 0, use.value(), use.refusal());
+        Settlement first = settlements.computeIfAbsent(seq, _ -> now);
+        checkState(first.equals(now), "%s was settled as %s, and again as %s", seq, first, now);
+    }
+
+    private void forEachShare(RoundId round, BiConsumer<PartStore, Effect.Prepare> visitor) {
+        for (int shard : stores.keySet()) {
+            saved(shard, deployment)
+                    .ifPresent(part -> part.prepared().stream()
+                            .filter(share -> share.round().equals(round))
+                            .forEach(share -> visitor.accept(part, share)));
+        }
+    }
+
+    private void checkSplitBuffers(PartStore part) {
+        long of = part.part().deployment();
+        for (Buffer buffer : part.part().buffers()) {
+            if (buffer.writerShard() != buffer.readerShard()) {
+                items(buffer.writerShard(), of, buffer)
+                        .ifPresent(written -> items(buffer.readerShard(), of, buffer)
+                                .ifPresent(received -> checkHalves(buffer, written, received)));
+            }
+        }
+    }
+
+    private static void checkHalves(Buffer buffer, Items written, Items received) {
+        checkState(written.start() <= received.end(), "%s let go of an item that its reader has not saved", buffer);
+        checkState(received.end() <= written.end(), "%s passed on an item that its writer has not saved", buffer);
+        checkState(written.end() - received.start() <= buffer.capacity(), "%s is over its capacity", buffer);
+        for (long index = Math.max(written.start(), received.start()); index < received.end(); index++) {
+            checkState(written.at(index).equals(received.at(index)), "the halves of %s differ at %s", buffer, index);
+        }
+    }
+
+    private Optional<Items> items(int shard, long of, Buffer buffer) {
+        return saved(shard, of).filter(part -> part.stage() != Stage.DISCARDED).stream()
+                .flatMap(part -> part.ends().stream())
+                .filter(end -> !end.end().kind().port() && end.end().name().equals(buffer.name()))
+                .map(EndStore::items)
+                .findFirst();
+    }
+
+    private Round round(RoundId id) {
+        return new Round(deployment, id);
+    }
+}

@@ -1,0 +1,188 @@
+package dev.tidelock.sim.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Session;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.Call;
+import dev.tidelock.verify.Outcome;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One session of a client. It records every call, and checks each answer at the moment when it leaves the shard. */
+final class Connection implements Caller {
+    /** The highest done that the client knew to be saved when it connected. */
+    final long doneSavedBefore;
+
+    private final Client client;
+    private final World world;
+    private final String name;
+    private final int life;
+    private final Leadership leader;
+    private final Pipe out;
+    private final Pipe in;
+    private final Map<Long, Call> calls = new TreeMap<>();
+    /** The seqs that were sent once more with another value, which must be rejected. */
+    private final Multiset<Long> conflicts = HashMultiset.create();
+
+    private @Nullable Session session;
+    private boolean closed;
+
+    Connection(Client client, Leadership leader, boolean resume, long doneSavedBefore) {
+        this.doneSavedBefore = doneSavedBefore;
+        this.client = client;
+        this.world = client.world;
+        this.name = client.name();
+        this.life = client.life();
+        this.leader = leader;
+        this.out = new Pipe(world.clock, client.random, Clock.MILLISECOND);
+        this.in = new Pipe(world.clock, client.random, Clock.MILLISECOND);
+        leader.onEnd(() -> hear(() -> client.drop(this, 0)));
+        sendInThisLife(engine -> session = engine.open(World.NAME, client.port.name(), name, resume, this));
+    }
+
+    /** Sends a put, or a take if {@code item} is null. */
+    void request(long seq, @Nullable Value item, long timeoutNanos, long done) {
+        String port = World.NAME + "/" + client.port.name();
+        long nowNanos = world.clock.nanos();
+        calls.put(
+                seq,
+                new Call(client.port.operation(), port, name, seq, item, nowNanos, Call.NEVER, Outcome.UNKNOWN, null));
+        boolean conflicting = item != null && client.random.nextInt(20) == 0;
+        if (conflicting) {
+            conflicts.add(seq);
+        }
+        ask(open -> {
+            open.done(done);
+            if (item == null) {
+                open.take(seq, timeoutNanos);
+            } else {
+                open.put(seq, item, timeoutNanos);
+            }
+            if (conflicting) {
+                open.put(seq, world.newItem(), timeoutNanos);
+            }
+        });
+    }
+
+    void ask(Consumer<Session> request) {
+        sendInThisLife(_ -> request.accept(requireNonNull(session)));
+    }
+
+    void forget() {
+        sendEvenIfDead(Session::forget);
+    }
+
+    void close(long delayNanos) {
+        closed = true;
+        List.copyOf(calls.keySet()).forEach(seq -> record(seq, Outcome.UNKNOWN, null, null));
+        world.clock.after(delayNanos, () -> sendEvenIfDead(Session::close));
+    }
+
+    /** The run is over, and the cluster has been calm for long. */
+    void abandon() {
+        checkState(conflicts.isEmpty(), "%s repeated %s with another value, and was not rejected", name, conflicts);
+        world.history.addAll(calls.values());
+    }
+
+    @Override
+    public void opened(Operation operation, long nextSeq, long done) {
+        checkState(operation == client.port.operation(), "%s opened as %s", client.port, operation);
+        hear(() -> client.opened(this, nextSeq, done));
+    }
+
+    @Override
+    public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
+        world.auditor.checkSaved(name, seq, step, value, null);
+        hear(() -> settle(seq, Outcome.COMPLETED, Long.toHexString(step), value));
+    }
+
+    @Override
+    public void refused(long seq, String reason) {
+        world.auditor.checkSaved(name, seq, 0, null, reason);
+        hear(() -> settle(seq, Outcome.REFUSED, null, null));
+    }
+
+    @Override
+    public void unknown(long seq, String reason) {
+        hear(() -> {
+            record(seq, Outcome.UNKNOWN, null, null);
+            client.unknown(this, seq);
+        });
+    }
+
+    @Override
+    public void rejected(long seq, Problem problem, String message) {
+        hear(() -> {
+            boolean conflicted = conflicts.remove(seq);
+            if (problem == Problem.GONE) {
+                client.gone(seq);
+            } else {
+                checkState(conflicted && problem == Problem.CONFLICT, "%s was told %s: %s", name, problem, message);
+                world.count("client repeats with another value");
+            }
+        });
+    }
+
+    @Override
+    public void doneSaved(long seq) {
+        hear(() -> client.doneSaved(seq));
+    }
+
+    /** An attempt to resume that was given up may arrive after the next one, and supersede it. */
+    @Override
+    public void failed(Problem problem, String message) {
+        hear(() -> {
+            checkState(
+                    problem == Problem.NO_SUCH_PORT || problem == Problem.SUPERSEDED,
+                    "%s was told %s: %s",
+                    name,
+                    problem,
+                    message);
+            client.drop(this, 0);
+        });
+    }
+
+    private void settle(long seq, Outcome outcome, @Nullable String step, @Nullable Value value) {
+        record(seq, outcome, step, value);
+        client.settled(seq);
+    }
+
+    private void record(long seq, Outcome outcome, @Nullable String step, @Nullable Value taken) {
+        Call call = requireNonNull(calls.remove(seq), "an answer came twice");
+        Value value = taken == null ? call.value() : taken;
+        world.history.add(
+                new Call(call.op(), call.port(), name, seq, value, call.sentNs(), world.clock.nanos(), outcome, step));
+    }
+
+    private void sendInThisLife(Consumer<Engine> request) {
+        out.send(() -> {
+            if (client.life() == life) {
+                leader.input(request);
+            }
+        });
+    }
+
+    private void sendEvenIfDead(Consumer<Session> request) {
+        out.send(() -> leader.input(_ -> Optional.ofNullable(session).ifPresent(request)));
+    }
+
+    private void hear(Runnable answer) {
+        in.send(() -> {
+            if (!closed) {
+                answer.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tidelock.sim.cluster;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RecordReader;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+
+/** Names the moments of the protocol as they show from outside an engine: who hears, sends or saves what. */
+final class Moments {
+    /** A kind of message, with the roles at the two ends of its way. */
+    private enum Talk {
+        PREPARE("decider", "voter"),
+        VOTE("voter", "decider"),
+        COMMIT("decider", "voter"),
+        ABORT("decider", "voter"),
+        ACKNOWLEDGEMENT("voter", "decider"),
+        QUESTION("voter", "decider"),
+        ITEMS("writing half", "reading half"),
+        CREDIT("reading half", "writing half");
+
+        private final String author;
+        private final String addressee;
+
+        Talk(String author, String addressee) {
+            this.author = author;
+            this.addressee = addressee;
+        }
+
+        String moment(boolean sending, boolean relaying) {
+            String role = sending ? author : addressee;
+            return (relaying ? "relay" : role) + (sending ? " has sent " : " is about to hear ") + name();
+        }
+    }
+
+    /** What has become of a record when its leader falls. */
+    enum Fate {
+        LOST,
+        SAVED_UNHEARD,
+        SAVED;
+
+        String moment(String writing) {
+            return writing + " is " + name();
+        }
+    }
+
+    private static final Map<Class<?>, String> WRITINGS = Map.of(
+            Effect.Prepare.class, "voter's share",
+            Effect.Resolve.class, "voter's resolution",
+            Effect.Commit.class, "decider's commit",
+            Effect.Settle.class, "decider's settlement",
+            Effect.Use.class, "own step",
+            Effect.Append.class, "reading half's item",
+            Effect.Delivered.class, "writing half's release");
+
+    private Moments() {}
+
+    static Set<String> all() {
+        Set<String> all = new TreeSet<>();
+        for (Talk talk : Talk.values()) {
+            for (boolean sending : List.of(true, false)) {
+                all.add(talk.moment(sending, false));
+                all.add(talk.moment(sending, talk != Talk.ITEMS && talk != Talk.CREDIT));
+            }
+        }
+        for (Fate fate : Fate.values()) {
+            WRITINGS.values().forEach(writing -> all.add(fate.moment(writing)));
+        }
+        return all;
+    }
+
+    static Set<String> ofRecord(ByteString record, Fate fate) {
+        Set<String> moments = new TreeSet<>();
+        RecordReader.read(
+                record,
+                effect -> Optional.ofNullable(WRITINGS.get(effect.getClass()))
+                        .ifPresent(writing -> moments.add(fate.moment(writing))));
+        return moments;
+    }
+
+    static Set<String> ofFrame(int shard, ByteString frame, boolean sending) {
+        Set<String> moments = new TreeSet<>();
+        BiConsumer<Talk, List<Integer>> note = (talk, route) ->
+                moments.add(talk.moment(sending, shard != (sending ? route.getFirst() : route.getLast())));
+        for (Messages.Message message : parse(frame).getMessagesList()) {
+            switch (message.getBodyCase()) {
+                case PREPARE ->
+                    message.getPrepare()
+                            .getSharesList()
+                            .forEach(share -> note.accept(Talk.PREPARE, share.getRouteList()));
+                case NOTICE ->
+                    note.accept(talk(message.getNotice()), message.getNotice().getRouteList());
+                case ITEMS -> note.accept(Talk.ITEMS, List.of(shard));
+                case CREDIT -> note.accept(Talk.CREDIT, List.of(shard));
+                default -> {}
+            }
+        }
+        return moments;
+    }
+
+    private static Talk talk(Messages.Notice notice) {
+        if (notice.getKind() == Messages.Notice.Kind.DECISION) {
+            return notice.getPrefix() > 0 ? Talk.COMMIT : Talk.ABORT;
+        }
+        return Talk.valueOf(notice.getKind().name());
+    }
+
+    private static Messages.Frame parse(ByteString frame) {
+        try {
+            return Messages.Frame.parseFrom(frame);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tidelock.sim.cluster;
+
+import com.google.common.base.Throwables;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * Runs seeds outside the tests. {@code Seeds FIRST COUNT} sums up a range, and {@code Seeds SEED} replays one and shows
+ * its failure in full. It exits with 1 if any seed fails.
+ */
+public final class Seeds {
+    private static final int FAILURES_SHOWN = 20;
+
+    private final Map<String, Long> totals = new TreeMap<>();
+    private final Map<Long, String> failures = new TreeMap<>();
+    private long runs;
+    private long decided;
+
+    public static void main(String[] arguments) {
+        if (arguments.length == 1) {
+            System.out.println(Simulation.run(Long.parseLong(arguments[0])));
+            return;
+        }
+        Seeds seeds = run(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]));
+        System.out.println(seeds);
+        System.exit(seeds.failures.isEmpty() ? 0 : 1);
+    }
+
+    /** Stops early once it has enough failures to show. */
+    static Seeds run(long first, long count) {
+        Seeds seeds = new Seeds();
+        LongStream.range(first, first + count).parallel().forEach(seeds::runOne);
+        return seeds;
+    }
+
+    synchronized Map<String, Long> totals() {
+        return totals;
+    }
+
+    synchronized Map<Long, String> failures() {
+        return failures;
+    }
+
+    /** How many histories the checker settled in full. */
+    synchronized long decided() {
+        return decided;
+    }
+
+    @Override
+    public synchronized String toString() {
+        StringBuilder text = new StringBuilder(totals + "\n");
+        failures.forEach((seed, cause) -> text.append("seed " + seed + " fails: " + cause + "\n"));
+        return text + "%d of %d seeds failed; %d histories fully decided".formatted(failures.size(), runs, decided);
+    }
+
+    private void runOne(long seed) {
+        if (!hasEnoughFailures()) {
+            try {
+                note(Simulation.run(seed));
+            } catch (AssertionError failure) {
+                note(seed, failure);
+            }
+        }
+    }
+
+    private synchronized boolean hasEnoughFailures() {
+        return failures.size() >= FAILURES_SHOWN;
+    }
+
+    private synchronized void note(Simulation.Summary summary) {
+        runs++;
+        decided += summary.decided() ? 1 : 0;
+        World.addCounts(summary.counters(), totals);
+    }
+
+    private synchronized void note(long seed, AssertionError failure) {
+        runs++;
+        Throwable cause = Throwables.getRootCause(failure);
+        String place = Arrays.stream(cause.getStackTrace())
+                .filter(frame -> frame.getClassName().startsWith("dev.tidelock."))
+                .findFirst()
+                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                .orElse("");
+        failures.put(seed, place + ": " + cause);
+    }
+}

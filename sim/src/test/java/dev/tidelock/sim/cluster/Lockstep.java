@@ -1,0 +1,167 @@
+package dev.tidelock.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Part;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Real engines for scripted tests. A frame and a commit each take one tick of a millisecond, and nothing is random. */
+final class Lockstep {
+    private final Plan plan;
+    private final Map<Integer, ShardState> logs = new TreeMap<>();
+    /** The engines to which frames and clients go. */
+    private final Map<Integer, Host> hosts = new TreeMap<>();
+
+    private long terms;
+    private long millis;
+    private long loggedBytes;
+
+    /** One engine. */
+    final class Host {
+        final Engine engine;
+        /** It takes no turns, as if its process were stopped. */
+        boolean paused;
+        /** Its frames are kept back. */
+        boolean delayed;
+
+        private final ShardState log;
+        private final Deque<Turn.Frame> outbox = new ArrayDeque<>();
+        private @Nullable Turn uncommitted;
+        private boolean deposed;
+
+        private Host(ShardState log) {
+            this.log = log;
+            this.engine = log.lead(++terms, millis * Clock.MILLISECOND);
+        }
+
+        private void takeTurn() {
+            if (uncommitted != null && !deposed) {
+                ByteString record = requireNonNull(uncommitted.record());
+                loggedBytes += record.size();
+                log.apply(record);
+                uncommitted.onCommit();
+            }
+            Turn turn = engine.turn(millis * Clock.MILLISECOND);
+            uncommitted = turn.record() == null ? null : turn;
+            outbox.addAll(turn.frames());
+        }
+
+        private void send() {
+            while (!delayed && !outbox.isEmpty()) {
+                Turn.Frame frame = outbox.remove();
+                host(frame.shard()).engine.receive(frame.bytes());
+            }
+        }
+    }
+
+    /**
+     * Deploys a connector, and lets its trees grow.
+     *
+     * @param placement such as {@code "a=0 b=1"}
+     */
+    Lockstep(String definition, String placement) {
+        this(Scenario.compile(definition), shards(placement));
+    }
+
+    Lockstep(Connector connector, Map<String, Integer> shards) {
+        plan = Scenario.placed(connector, shards).plan();
+        for (Part part : plan.parts()) {
+            logs.put(part.shard(), ShardState.empty(part.shard()));
+            elect(part.shard());
+            host(part.shard()).engine.admin().install(part, List.of(), () -> {});
+        }
+        run(50);
+    }
+
+    private static Map<String, Integer> shards(String placement) {
+        Map<String, Integer> shards = new TreeMap<>();
+        if (!placement.isEmpty()) {
+            Splitter.on(' ')
+                    .withKeyValueSeparator('=')
+                    .split(placement)
+                    .forEach((node, shard) -> shards.put(node, Integer.valueOf(shard)));
+        }
+        return shards;
+    }
+
+    Host host(int shard) {
+        return requireNonNull(hosts.get(shard));
+    }
+
+    Host hostOf(String port) {
+        return host(requireNonNull(plan.portShards().get(port)));
+    }
+
+    /** Starts a new term. The old leader stands still, and can never commit again. */
+    void elect(int shard) {
+        Host old = hosts.put(shard, new Host(requireNonNull(logs.get(shard))));
+        if (old != null) {
+            old.deposed = true;
+        }
+    }
+
+    /** Lets a deposed leader run in place of its successor. */
+    void revive(int shard, Host deposed) {
+        hosts.put(shard, deposed);
+    }
+
+    Service open(String port, String client) {
+        return new Service(this, port, client, false);
+    }
+
+    Service open(String port) {
+        return open(port, port + "-client");
+    }
+
+    Service resume(String port, String client) {
+        return new Service(this, port, client, true);
+    }
+
+    long millis() {
+        return millis;
+    }
+
+    long loggedBytes() {
+        return loggedBytes;
+    }
+
+    long count(String counter) {
+        return hosts.values().stream()
+                .mapToLong(host -> requireNonNull(host.engine.admin().counters().get(counter)))
+                .sum();
+    }
+
+    void run(long ticks) {
+        run(ticks, () -> {});
+    }
+
+    void run(long ticks, Runnable beforeEach) {
+        for (long tick = 0; tick < ticks; tick++) {
+            beforeEach.run();
+            millis++;
+            hosts.values().stream().filter(host -> !host.paused).forEach(Host::takeTurn);
+            hosts.values().forEach(Host::send);
+        }
+    }
+
+    /** Runs until the condition holds, which it must within the limit. */
+    void runUntil(long limitMillis, BooleanSupplier condition) {
+        for (long deadline = millis + limitMillis; !condition.getAsBoolean(); run(1)) {
+            assertThat(millis).as("the time in milliseconds").isLessThan(deadline);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Stories in which a seeded run once found a fault. */
+class RecoveryTest {
+    @Test
+    void aDeposedWritingHalfIgnoresCreditForItsSuccessorsItems() {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<2>(in, out) }", "in=0 out=1");
+        Lockstep.Host deposed = cluster.host(0);
+        cluster.elect(0);
+        cluster.open("in").put(Service.item(7));
+        cluster.run(300);
+
+        cluster.elect(1);
+        cluster.revive(0, deposed);
+        cluster.run(300);
+
+        cluster.elect(0);
+        Service out = cluster.open("out");
+        out.take();
+        out.take();
+        cluster.run(300);
+        assertThat(out.taken).containsExactly(Service.item(7));
+    }
+
+    @Test
+    void anAbortThatIsAcknowledgedTwiceReleasesItsHoldsOnce() {
+        Lockstep cluster =
+                new Lockstep("(in, x, y, z) { lossy(in, m) sync(m, x) sync(m, y) sync(m, z) }", "in=0 m=0 z=0 x=1 y=2");
+        Service in = cluster.open("in");
+        Service x = cluster.open("x");
+        Service y = cluster.open("y");
+        Service z = cluster.open("z");
+        List.of(x, y, z).forEach(Service::take);
+        cluster.run(50);
+
+        // y's silence aborts the round. The questions of x cross the abort, and each gets it again.
+        cluster.host(2).paused = true;
+        in.put(Service.item(1));
+        cluster.run(300);
+        cluster.host(1).delayed = true;
+        x.session.close();
+        cluster.run(400);
+        cluster.host(1).delayed = false;
+        cluster.run(100);
+        cluster.host(2).paused = false;
+
+        // The only reason to lose the item is that x has no take.
+        cluster.runUntil(2000, () -> in.completions() == 1);
+        assertThat(y.taken).isEmpty();
+    }
+}

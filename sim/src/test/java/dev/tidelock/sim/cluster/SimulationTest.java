@@ -1,0 +1,39 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final long FIRST = Long.getLong("sim.first", 1);
+    private static final long SEEDS = Long.getLong("sim.seeds", 5000);
+
+    @Test
+    void promisesHoldUnderFaultsAndEveryRarePathRuns() {
+        Seeds seeds = Seeds.run(FIRST, SEEDS);
+        System.out.println(seeds);
+
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS * 98 / 100);
+        assertThat(seeds.totals())
+                .containsKeys(Moments.all().toArray(String[]::new))
+                .containsKeys(
+                        "client cancels",
+                        "client is forgotten",
+                        "client repeats through a second session",
+                        "client repeats with another value",
+                        "client resumes",
+                        "leader is compared with a follower",
+                        "redeploy",
+                        "thaw")
+                .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        LongStream.range(FIRST, FIRST + 100)
+                .parallel()
+                .forEach(seed -> assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed)));
+    }
+}
