@@ -1,0 +1,161 @@
+"""Real servers on loopback, which tests may kill and pause."""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+from driver import CLIENTS, PATIENCE_SECONDS, Driver, Json
+
+_LAUNCHER = str(CLIENTS.parent / "bin/tidelock")
+_HERE = CLIENTS / "conformance"
+
+
+def wait_until(what: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.01)
+
+
+def _free_ports(count: int) -> int:
+    """The first of a row of free ports. They are below those that outgoing connections use, so a restart finds them."""
+    while True:
+        first = random.randrange(10_000, 20_000)
+        try:
+            with ExitStack() as stack:
+                for port in range(first, first + count):
+                    stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+        except OSError:
+            continue
+
+
+class Cluster:
+    def __init__(self, size: int, tls: bool) -> None:
+        self.folder = Path(tempfile.mkdtemp(prefix="tidelock-conformance-"))
+        first = _free_ports(3 * size)
+        self.ports = {"abc"[i]: first + 3 * i for i in range(size)}
+        self.environment = {
+            **os.environ,
+            "TIDELOCK_CLUSTER": ",".join(map(self.address, self.ports)),
+            "TIDELOCK_CA": str(self.folder / "tidelock-credentials/ca.pem") if tls else "",
+            "TIDELOCK_TOKEN": "",
+            "TIDELOCK_NO_BUILD": "1",
+            "TIDELOCK_SERVERS_PER_MACHINE": "8",
+        }
+        self._servers: dict[str, subprocess.Popen[bytes]] = {}
+        self._lanes = itertools.count(1)
+
+    def __enter__(self) -> "Cluster":
+        with ExitStack() as undo:
+            undo.push(self)
+            if self.environment["TIDELOCK_CA"]:
+                self.run("credentials", "init", *(f"{server}=127.0.0.1" for server in self.ports))
+                self.environment["TIDELOCK_TOKEN"] = self.token("--client=*", "--put=*", "--take=*", "--admin=*")
+            for server in self.ports:
+                self._start(server)
+            wait_until("the cluster serves", self._healthy_status)
+            undo.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in self._servers.values():
+            process.kill()
+            process.wait()
+        logs = _HERE / "target/logs"
+        logs.mkdir(parents=True, exist_ok=True)
+        for log in self.folder.glob("*.log"):
+            shutil.copy(log, logs / f"{log.stem}-of-{len(self.ports)}.log")
+        shutil.rmtree(self.folder)
+
+    def address(self, server: str) -> str:
+        return f"127.0.0.1:{self.ports[server]}"
+
+    def run(self, *arguments: str) -> str:
+        command = [_LAUNCHER, *arguments]
+        ended = subprocess.run(command, cwd=self.folder, env=self.environment, capture_output=True, text=True)
+        if ended.returncode != 0:
+            raise ChildProcessError(f"tidelock {' '.join(arguments)}: {ended.stderr}")
+        return ended.stdout
+
+    def token(self, *rights: str) -> str:
+        return self.run("credentials", "token", *rights).strip()
+
+    def deploy_lanes(self, count: int) -> None:
+        self.run("deploy", str(_HERE / "lanes.treo"), f"--param=n={count}", f"--placement={_HERE / 'lanes.yaml'}")
+
+    def new_queue(self) -> tuple[str, str]:
+        lane = next(self._lanes)
+        return f"lanes/in[{lane}]", f"lanes/out[{lane}]"
+
+    def new_meeting(self) -> tuple[str, str]:
+        lane = next(self._lanes)
+        return f"lanes/give[{lane}]", f"lanes/get[{lane}]"
+
+    def connect(self, driver: Driver, **changes: object) -> Driver:
+        settings: Json = {
+            "cluster": self.environment["TIDELOCK_CLUSTER"],
+            "authority": self.environment["TIDELOCK_CA"],
+            "token": self.environment["TIDELOCK_TOKEN"],
+            "connectTimeoutMs": PATIENCE_SECONDS * 1000 // 2,
+        }
+        driver.call("connect", **{**settings, **changes})
+        return driver
+
+    def leader(self) -> str:
+        """The server that runs the lanes, once every copy has caught up."""
+        status: Json = {}
+        wait_until("every copy has caught up", lambda: status.update(self._healthy_status()) or status)
+        (leader,) = {fragment["server"] for fragment in status["connectors"][0]["fragments"]}
+        return str(leader)
+
+    @contextmanager
+    def killed(self, server: str) -> Iterator[None]:
+        self._servers[server].kill()
+        self._servers[server].wait()
+        try:
+            yield
+        finally:
+            self._start(server)
+
+    @contextmanager
+    def paused(self, *servers: str) -> Iterator[None]:
+        for server in servers:
+            self._servers[server].send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for server in servers:
+                self._servers[server].send_signal(signal.SIGCONT)
+
+    def _healthy_status(self) -> Any:
+        for server, process in self._servers.items():
+            assert process.poll() is None, (self.folder / f"{server}.log").read_text()
+        try:
+            status = json.loads(self.run("status", "--json"))
+        except ChildProcessError:
+            return {}
+        all_up = sum(server["up"] for server in status["servers"]) == len(self.ports)
+        return status if all_up and status["shards"] and status["underReplicated"] + status["unavailable"] == 0 else {}
+
+    def _start(self, server: str) -> None:
+        seeds = ",".join(f"127.0.0.1:{port + 2}" for port in self.ports.values())
+        command = [_LAUNCHER, "server", f"--id={server}", f"--site={server}", f"--data={server}"]
+        command += [f"--listen={self.address(server)}", f"--seeds={seeds}"]
+        if self.environment["TIDELOCK_CA"]:
+            command.append(f"--credentials=tidelock-credentials/servers/{server}")
+        with open(self.folder / f"{server}.log", "ab") as log:
+            self._servers[server] = subprocess.Popen(
+                command, cwd=self.folder, env=self.environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )

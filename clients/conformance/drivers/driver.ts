@@ -1,0 +1,112 @@
+// Carries out the suite's commands with the TypeScript client. See ../driver.py.
+
+import assert from "node:assert";
+import { createInterface } from "node:readline";
+import type { Outcome, Reader, SessionOptions, Taken, Tidelock, Writer } from "tidelock";
+import { connect, Payload, TidelockError } from "tidelock";
+
+type Value = { json: string } | { hex: string };
+
+interface Command extends SessionOptions {
+  do: string;
+  cluster: string;
+  authority: string;
+  token: string;
+  connectTimeoutMs: number;
+  session: string;
+  kind: "writer" | "reader";
+  port: string;
+  value: Value;
+  values: Value[];
+  seq: number;
+  count: number;
+  timeoutMs?: number;
+}
+
+let cluster: Tidelock | undefined;
+const sessions = new Map<string, Writer | Reader>();
+const started: Promise<object>[] = [];
+
+const writer = (command: Command): Writer => sessions.get(command.session) as Writer;
+const reader = (command: Command): Reader => sessions.get(command.session) as Reader;
+
+function toValue(value: Value): unknown {
+  return "hex" in value ? Buffer.from(value.hex, "hex") : Payload.json(value.json);
+}
+
+function describe(outcome: Outcome | Taken): object {
+  if (outcome.outcome !== "completed") return outcome;
+  const described = { outcome: outcome.outcome, seq: outcome.seq, step: outcome.stepId };
+  if (!("item" in outcome)) return described;
+  const { item } = outcome;
+  return {
+    ...described,
+    value: item.opaque ? { hex: Buffer.from(item.bytes).toString("hex") } : { json: item.text() },
+  };
+}
+
+function failure(error: unknown): object {
+  if (error instanceof RangeError) return { error: "ARGUMENT", message: error.message };
+  if (error instanceof TidelockError) return { error: error.code, message: error.message };
+  throw error;
+}
+
+async function iterate(command: Command, handle: (taken: Taken) => void): Promise<void> {
+  const source = reader(command);
+  let left = command.count;
+  for await (const taken of source) {
+    handle(taken);
+    source.acknowledge(taken.seq);
+    if (--left === 0) return;
+  }
+}
+
+const commands: Record<string, (command: Command) => unknown> = {
+  async connect(command) {
+    await cluster?.close();
+    cluster = connect({ ...command, addresses: command.cluster });
+  },
+  async open(command) {
+    assert(cluster);
+    const session = await cluster[command.kind](command.port, command);
+    sessions.set(command.session, session);
+    const { client, nextSeq, doneAtOpen, nextSeqAtOpen } = session;
+    return { client, nextSeq, doneAtOpen, nextSeqAtOpen };
+  },
+  put: async (command) => describe(await writer(command).put(toValue(command.value), command)),
+  take: async (command) => describe(await reader(command).take(command)),
+  repeat: async (command) => describe(await writer(command).repeat(command.seq, command)),
+  submit(command) {
+    for (const value of command.values) started.push(writer(command).put(toValue(value)).then(describe, failure));
+  },
+  outcomes: () => Promise.all(started.splice(0)),
+  async consume(command) {
+    const described: object[] = [];
+    await iterate(command, (taken) => described.push(describe(taken)));
+    return described;
+  },
+  acknowledge: (command) => reader(command).acknowledge(command.seq),
+  cancel: (command) => writer(command).cancel(),
+  save: (command) => reader(command).saveDone(),
+  close: (command) => reader(command).close(),
+  async flood(command) {
+    const target = writer(command);
+    const value = toValue(command.value);
+    for (let count = 1; count < command.count; count++) {
+      if (target.room === 0) await target.ready();
+      void target.put(value);
+    }
+    assert.equal((await target.put(value)).outcome, "completed");
+  },
+  drain: (command) => iterate(command, () => {}),
+  clock: () => ({ cpuSeconds: (process.cpuUsage().user + process.cpuUsage().system) / 1e6 }),
+};
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const command: Command = JSON.parse(line);
+  const run = commands[command.do];
+  assert(run, `no command ${command.do}`);
+  const reply = await Promise.resolve(command).then(run).catch(failure);
+  console.log(JSON.stringify(reply ?? {}));
+}
+await cluster?.close();

@@ -1,0 +1,154 @@
+"""python_driver.py blocking|asyncio: carries out the suite's commands with the Python client. See ../driver.py."""
+
+import asyncio
+import inspect
+import json
+import sys
+import time
+from collections.abc import Callable
+from typing import Any
+
+import tidelock
+import tidelock.aio
+from tidelock import Completed, Outcome, Payload, TidelockError
+
+Json = dict[str, Any]
+
+
+async def result_of(returned: Any) -> Any:
+    """The two clients have the same calls, so the driver only has to await what the asyncio one returns."""
+    return await returned if inspect.isawaitable(returned) else returned
+
+
+def to_value(value: Json) -> object:
+    return bytes.fromhex(value["hex"]) if "hex" in value else Payload.json(value["json"])
+
+
+def describe(outcome: Outcome) -> Json:
+    if not isinstance(outcome, Completed):
+        return {"outcome": type(outcome).__name__.lower(), "seq": outcome.seq, "reason": outcome.reason}
+    described: Json = {"outcome": "completed", "seq": outcome.seq, "step": outcome.step_id}
+    if outcome.value is not None:
+        described["value"] = {"hex": outcome.item.data.hex()} if outcome.item.opaque else {"json": outcome.item.text()}
+    return described
+
+
+def failure(error: Exception) -> Json:
+    return {"error": error.code.name if isinstance(error, TidelockError) else "ARGUMENT", "message": str(error)}
+
+
+class Driver:
+    def __init__(self, blocking: bool) -> None:
+        self.blocking = blocking
+        self.cluster: Any = None
+        self.sessions: dict[str, Any] = {}
+        self.started: list[Any] = []
+
+    async def connect(self, command: Json) -> None:
+        await self.disconnect(command)
+        self.cluster = (tidelock.connect if self.blocking else tidelock.aio.connect)(
+            command["cluster"],
+            authority=command["authority"],
+            token=command["token"],
+            connect_timeout=command["connectTimeoutMs"] / 1000,
+        )
+
+    async def disconnect(self, _: Json) -> None:
+        if self.cluster is not None:
+            await result_of(self.cluster.close())
+
+    async def open(self, command: Json) -> Json:
+        opening = getattr(self.cluster, command["kind"])(
+            command["port"],
+            command.get("client"),
+            starting_at=command.get("startingAt"),
+            window=command.get("window", 32_768),
+            keep_outcomes=command.get("keepOutcomes", False),
+        )
+        session = self.sessions[command["session"]] = await result_of(opening)
+        return {
+            "client": session.client,
+            "nextSeq": session.next_seq,
+            "doneAtOpen": session.done_at_open,
+            "nextSeqAtOpen": session.next_seq_at_open,
+        }
+
+    async def put(self, command: Json) -> Json:
+        return await self._timed_call(command, "put", to_value(command["value"]))
+
+    async def take(self, command: Json) -> Json:
+        return await self._timed_call(command, "take")
+
+    async def repeat(self, command: Json) -> Json:
+        return await self._timed_call(command, "repeat", command["seq"])
+
+    async def submit(self, command: Json) -> None:
+        writer = self.sessions[command["session"]]
+        self.started += [await result_of(writer.submit(to_value(value))) for value in command["values"]]
+
+    async def outcomes(self, _: Json) -> list[Json]:
+        started, self.started = self.started, []
+        described = []
+        for future in started:
+            try:
+                described.append(describe(future.result() if self.blocking else await future))
+            except TidelockError as error:
+                described.append(failure(error))
+        return described
+
+    async def consume(self, command: Json) -> list[Json]:
+        taken: list[Completed] = []
+        await self._iterate(command, taken.append)
+        return [describe(outcome) for outcome in taken]
+
+    async def acknowledge(self, command: Json) -> None:
+        self.sessions[command["session"]].acknowledge(command["seq"])
+
+    async def cancel(self, command: Json) -> None:
+        self.sessions[command["session"]].cancel()
+
+    async def save(self, command: Json) -> None:
+        await result_of(self.sessions[command["session"]].save_done())
+
+    async def close(self, command: Json) -> None:
+        await result_of(self.sessions[command["session"]].close())
+
+    async def flood(self, command: Json) -> None:
+        writer, value = self.sessions[command["session"]], to_value(command["value"])
+        for _ in range(command["count"] - 1):
+            started = writer.submit(value)
+            if not self.blocking:
+                await started
+        assert isinstance(await result_of(writer.put(value)), Completed)
+
+    async def drain(self, command: Json) -> None:
+        await self._iterate(command, lambda _: None)
+
+    async def clock(self, _: Json) -> Json:
+        return {"cpuSeconds": time.process_time()}
+
+    async def _timed_call(self, command: Json, method: str, *arguments: object) -> Json:
+        timeout = command["timeoutMs"] / 1000 if "timeoutMs" in command else None
+        return describe(await result_of(getattr(self.sessions[command["session"]], method)(*arguments, timeout)))
+
+    async def _iterate(self, command: Json, handle: Callable[[Completed], None]) -> None:
+        reader = self.sessions[command["session"]]
+        for _ in range(command["count"]):
+            taken = next(reader) if self.blocking else await anext(reader)
+            handle(taken)
+            reader.acknowledge(taken.seq)
+
+
+async def main() -> None:
+    driver = Driver(sys.argv[1] == "blocking")
+    while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+        command = json.loads(line)
+        try:
+            reply = await getattr(driver, command["do"])(command)
+        except (TidelockError, ValueError) as error:
+            reply = failure(error)
+        print(json.dumps(reply or {}), flush=True)
+    await driver.disconnect({})
+
+
+asyncio.run(main())

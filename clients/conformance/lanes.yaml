@@ -1,0 +1,1 @@
+- {nodes: "*", site: a} # One shard holds all lanes, so that one fault meets every client.

@@ -1,0 +1,61 @@
+"""TLS, tokens and finding the leader."""
+
+from cluster import Cluster
+from driver import DRIVERS, Driver, as_json
+from suite import Case, for_each_client
+
+
+class Connecting(Case):
+    def test_any_one_address_is_enough(self) -> None:
+        for driver in self.drivers:
+            source, _ = self.cluster.new_queue()
+            for server in self.cluster.ports:
+                with self.subTest(driver.language, server=server):
+                    self.cluster.connect(driver, cluster=self.cluster.address(server))
+                    self.assertEqual(driver.writer(source).put(server)["outcome"], "completed")
+
+    @for_each_client
+    def test_a_missing_or_garbled_token_is_rejected(self, driver: Driver) -> None:
+        for token in ("", "garbled"):
+            with self.rejects("UNAUTHENTICATED"):
+                self.cluster.connect(driver, token=token).writer("lanes/in[1]")
+
+    def test_a_token_has_only_its_rights(self) -> None:
+        token = self.cluster.token("--client=crane-*", "--put=lanes/*")
+        for driver in self.drivers:
+            with self.subTest(driver.language):
+                source, sink = self.cluster.new_queue()
+                self.cluster.connect(driver, token=token)
+                self.assertEqual(driver.writer(source, client="crane-7").put("a")["outcome"], "completed")
+                with self.rejects("FORBIDDEN"):
+                    driver.writer(source, client="customs")
+                with self.rejects("FORBIDDEN"):
+                    driver.reader(sink, client="crane-7").call("take")
+
+    def test_only_servers_of_the_given_authority_are_trusted(self) -> None:
+        self.cluster.run("credentials", "init", "--dir=stranger")
+        for authority in (str(self.cluster.folder / "stranger/ca.pem"), ""):
+            for driver in self.drivers:
+                self.cluster.connect(driver, authority=authority, connectTimeoutMs=700)
+                driver.send("open", session="stranger", kind="writer", port="lanes/in[1]")
+            for driver in self.drivers:
+                with self.subTest(driver.language, authority=authority), self.rejects("UNREACHABLE: cannot open"):
+                    driver.receive()
+
+    @for_each_client
+    def test_an_authority_that_is_no_certificate_is_named(self, driver: Driver) -> None:
+        for name in ("missing.pem", "a.log"):
+            with self.rejects(f"ARGUMENT: cannot read a PEM certificate from .*{name}"):
+                self.cluster.connect(driver, authority=str(self.cluster.folder / name))
+
+    def test_without_tls_and_to_a_clean_exit(self) -> None:
+        with Cluster(1, tls=False) as plain:
+            plain.deploy_lanes(len(DRIVERS))
+            for language in DRIVERS:
+                with self.subTest(language):
+                    driver = Driver(language)
+                    self.addCleanup(driver.crash)
+                    source, sink = plain.new_queue()
+                    plain.connect(driver).writer(source).put("a")
+                    self.assertEqual(driver.reader(sink).call("take")["value"], as_json("a"))
+                    driver.stop()

@@ -1,0 +1,113 @@
+"""Puts, takes and their outcomes on a healthy cluster."""
+
+import json
+
+from driver import Driver, as_json
+from suite import Case, field, for_each_client
+
+MAX_VALUE_BYTES = 2 << 20
+
+
+class Operations(Case):
+    @for_each_client
+    def test_values_arrive_as_they_were_sent(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        values = [
+            {"json": '{ "b": 1.50,\n"a": [12345678901234567890, null] }'},
+            {"hex": "00ff0a80"},
+            {"hex": ""},
+            {"json": '"Århus 港 \U0001f6a2"'},
+            *[as_json("x" * (MAX_VALUE_BYTES - 2))] * 3,
+        ]
+        self.assertEqual(field("outcome", driver.writer(source).put_all(values)), ["completed"] * len(values))
+        self.assertTrue(field("value", driver.reader(sink).call("consume", count=len(values))) == values)
+
+    @for_each_client
+    def test_pipelined_puts_keep_their_order(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        values = [as_json(number) for number in range(5_000)]
+        driver.writer(source).call("submit", values=values)
+        self.assertEqual(field("value", driver.reader(sink).call("consume", count=len(values))), values)
+        self.assertEqual(field("seq", driver.call("outcomes")), list(range(1, 5_001)))
+
+    @for_each_client
+    def test_a_small_window_keeps_the_order(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        values = [as_json(number) for number in range(20)]
+        self.assertEqual(field("seq", driver.writer(source, window=3).put_all(values)), list(range(1, 21)))
+        self.assertEqual(field("value", driver.reader(sink, window=3).call("consume", count=20)), values)
+
+    @for_each_client
+    def test_step_ids_match_the_command_line(self, driver: Driver) -> None:
+        give, get = self.cluster.new_meeting()
+        driver.writer(give).call("submit", values=[as_json(7)])
+        taken = json.loads(self.cluster.run("take", get, "--json"))
+        self.assertEqual(field("step", driver.call("outcomes")), [taken["step"]])
+
+    @for_each_client
+    def test_a_timeout_refuses_and_the_session_goes_on(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        reader = driver.reader(sink)
+        self.assertEqual(reader.call("take", timeoutMs=50), {"outcome": "refused", "seq": 1, "reason": "timeout"})
+        driver.writer(source).put("later")
+        taken = reader.call("take")
+        self.assertEqual((taken["seq"], taken["value"]), (2, as_json("later")))
+
+    @for_each_client
+    def test_cancel_refuses_only_what_was_waiting(self, driver: Driver) -> None:
+        give, get = self.cluster.new_meeting()
+        writer = driver.writer(give)
+        writer.call("submit", values=[as_json("a"), as_json("b")])
+        writer.call("cancel")
+        writer.call("submit", values=[as_json("c")])
+        self.assertEqual(driver.reader(get).call("take")["value"], as_json("c"))
+        self.assertEqual(field("outcome", driver.call("outcomes")), ["refused", "refused", "completed"])
+
+    @for_each_client
+    def test_closing_refuses_what_waits(self, driver: Driver) -> None:
+        writer = driver.writer(self.cluster.new_meeting()[0])
+        writer.call("submit", values=[as_json("a")])
+        writer.call("close")
+        self.assertEqual(field("outcome", driver.call("outcomes")), ["refused"])
+        with self.rejects("CLOSED"):
+            writer.put("b")
+
+    @for_each_client
+    def test_a_call_that_finds_no_room_is_not_sent(self, driver: Driver) -> None:
+        give, get = self.cluster.new_meeting()
+        writer = driver.writer(give, window=1)
+        writer.call("submit", values=[as_json("a")])
+        with self.rejects("TOO_MANY: not sent"):
+            writer.put("b", timeoutMs=20)
+        reader = driver.reader(get)
+        reader.call("take")
+        writer.call("submit", values=[as_json("c")])
+        self.assertEqual(reader.call("take")["value"], as_json("c"))
+        self.assertEqual(field("seq", driver.call("outcomes")), [1, 2])
+
+    @for_each_client
+    def test_a_bad_value_does_not_use_up_its_seq(self, driver: Driver) -> None:
+        writer = driver.writer(self.cluster.new_queue()[0])
+        with self.rejects("BAD_REQUEST"):
+            writer.call("put", value={"json": "{oops"})
+        with self.rejects("TOO_LARGE"):
+            writer.put("x" * MAX_VALUE_BYTES)
+        self.assertEqual(writer.put("fine")["seq"], 1)
+
+    @for_each_client
+    def test_mistakes_name_their_cause(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        with self.rejects("NOT_FOUND: .*nowhere"):
+            driver.writer("lanes/nowhere")
+        with self.rejects("WRONG_DIRECTION: .* is an output"):
+            driver.writer(sink)
+        with self.rejects("WRONG_DIRECTION: .* is an input"):
+            driver.reader(source)
+        with self.rejects("ARGUMENT: take 1 .* has not been answered"):
+            driver.reader(sink).call("acknowledge", seq=1)
+        with self.rejects("ARGUMENT: put 1 .* did not end as unknown"):
+            driver.writer(source).call("repeat", seq=1)
+        with self.rejects("ARGUMENT: the window must be"):
+            driver.writer(source, window=0)
+        with self.rejects("ARGUMENT: 'harbour' is not HOST:PORT"):
+            self.cluster.connect(driver, cluster="harbour")

@@ -1,0 +1,53 @@
+"""Times each client against three local servers without TLS, and prints a Markdown table. Arguments pick clients."""
+
+import statistics
+import sys
+import time
+
+from cluster import Cluster
+from driver import DRIVERS, Driver, Session, as_json
+
+# Bytes a value, and values a round.
+LOADS = ((100, 200_000), (256 << 10, 1_000))
+ROUNDS = 5
+
+
+def measure(writer: Session, reader: Session, size: int, count: int) -> list[float]:
+    """Returns items a second, and the CPU microseconds of a put and of a take."""
+    drivers = writer.driver, reader.driver
+    cpu_before = [driver.call("clock")["cpuSeconds"] for driver in drivers]
+    start = time.monotonic()
+    reader.send("drain", count=count)
+    writer.call("flood", value=as_json("x" * (size - 2)), count=count)
+    reader.driver.receive()
+    rate = count / (time.monotonic() - start)
+    cpu = [driver.call("clock")["cpuSeconds"] - before for driver, before in zip(drivers, cpu_before)]
+    return [rate, *(seconds * 1e6 / count for seconds in cpu)]
+
+
+def time_client(cluster: Cluster, language: str) -> None:
+    putting, taking = Driver(language), Driver(language)
+    try:
+        for size, count in LOADS:
+            source, sink = cluster.new_meeting()
+            writer, reader = cluster.connect(putting).writer(source), cluster.connect(taking).reader(sink)
+            # The first round only warms up.
+            rounds = [measure(writer, reader, size, count) for _ in range(1 + ROUNDS)][1:]
+            rate, put, take = (statistics.median(column) for column in zip(*rounds))
+            print(f"| {language} | {size:,} | {rate:,.0f} | {put:,.1f} | {take:,.1f} |", flush=True)
+    finally:
+        putting.crash()
+        taking.crash()
+
+
+def main() -> None:
+    languages = sys.argv[1:] or list(DRIVERS)
+    with Cluster(3, tls=False) as cluster:
+        cluster.deploy_lanes(len(languages) * len(LOADS))
+        print("| Client | Bytes a value | Items a second | CPU a put, µs | CPU a take, µs |\n|---|--:|--:|--:|--:|")
+        for language in languages:
+            time_client(cluster, language)
+
+
+if __name__ == "__main__":
+    main()

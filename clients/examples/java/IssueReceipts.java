@@ -1,0 +1,26 @@
+import dev.tidelock.client.Outcome;
+import dev.tidelock.client.Payload;
+import dev.tidelock.client.PortReader;
+import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.Tidelock;
+
+/** IssueReceipts FROM TO: takes each item and puts one receipt for it, however often it is killed and run. */
+public final class IssueReceipts {
+    public static void main(String[] args) {
+        // Take n is answered by put n, so the service needs no storage of its own. It sets no timeouts and never closes
+        // its sessions, since a refused take would use up a number on one side only.
+        Tidelock cluster = Tidelock.connect();
+        PortWriter writer = cluster.writer(args[1], "receipts");
+        PortReader reader = cluster.reader(args[0], "receipts");
+        while (reader.take() instanceof Outcome.Completed taken) {
+            if (taken.seq() >= writer.nextSeq()) {
+                String item = taken.item().text();
+                String receipt = "{\"receipt\": " + taken.seq() + ", \"for\": " + item + "}";
+                if (writer.put(Payload.json(receipt)) instanceof Outcome.Refused refused) {
+                    System.err.println("no receipt for " + item + ": " + refused.reason());
+                }
+            }
+            reader.acknowledge(taken.seq());
+        }
+    }
+}

@@ -1,0 +1,23 @@
+"""issue_receipts.py FROM TO: takes each item and puts one receipt for it, however often it is killed and run."""
+
+import asyncio
+import sys
+
+import tidelock.aio
+
+
+async def serve(source: str, target: str) -> None:
+    # Take n is answered by put n, so the service needs no storage of its own. It sets no timeouts and never closes
+    # its sessions, since a refused take would use up a number on one side only.
+    cluster = tidelock.aio.connect()
+    writer = await cluster.writer(target, "receipts")
+    reader = await cluster.reader(source, "receipts", window=16)
+    async for taken in reader:
+        if taken.seq >= writer.next_seq:
+            outcome = await writer.put({"receipt": taken.seq, "for": taken.item.parse()})
+            if not isinstance(outcome, tidelock.Completed):
+                print(f"no receipt for {taken.item.text()}: {outcome.reason}", file=sys.stderr)
+        reader.acknowledge(taken.seq)
+
+
+asyncio.run(serve(*sys.argv[1:]))

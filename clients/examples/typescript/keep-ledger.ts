@@ -1,0 +1,24 @@
+// keep-ledger PORT LEDGER: appends each item to a file exactly once, however often it is killed and run.
+
+import { open } from "node:fs/promises";
+import { connect } from "tidelock";
+
+const [port, path] = process.argv.slice(2);
+if (!port || !path) throw new Error("usage: keep-ledger PORT LEDGER");
+
+// Each line is SEQ, a tab and the item. A crash may have torn the last one.
+const ledger = await open(path, "a+");
+const saved = await ledger.readFile();
+await ledger.truncate(saved.lastIndexOf("\n") + 1);
+const lastSeq = Number.parseInt(saved.toString().split("\n").at(-2) ?? "0", 10);
+
+const reader = await connect().reader(port, { client: "ledger" });
+for await (const taken of reader) {
+  // An item that was saved but not yet acknowledged comes again, with the same seq.
+  if (taken.seq > lastSeq) {
+    // The seq and the item's effect are saved in one write. With a database, use one transaction.
+    await ledger.appendFile(`${taken.seq}\t${taken.item.text().replaceAll("\n", " ")}\n`);
+    await ledger.sync();
+  }
+  reader.acknowledge(taken.seq);
+}

@@ -1,0 +1,19 @@
+// write-file PORT FILE: puts each line of a JSON Lines file exactly once, however often it is killed and run.
+
+import { readFileSync } from "node:fs";
+import { connect, Payload } from "tidelock";
+
+const [port, path] = process.argv.slice(2);
+if (!port || !path) throw new Error("usage: write-file PORT FILE");
+const text = new TextDecoder().decode(readFileSync(path));
+const lines = text.split("\n").filter((line) => line.trim() !== "");
+
+const cluster = connect();
+const writer = await cluster.writer(port, { client: "file-writer" });
+// Line n is always seq n, so the cluster knows where to go on. A timeout, or closing while puts wait, would use up
+// numbers without putting their lines.
+const puts = lines.slice(writer.nextSeq - 1).map((line) => writer.put(Payload.json(line)));
+for (const put of await Promise.all(puts)) {
+  if (put.outcome === "refused") console.error(`line ${put.seq} was refused: ${put.reason}`);
+}
+await cluster.close();

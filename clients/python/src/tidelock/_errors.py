@@ -1,0 +1,48 @@
+"""What the client raises when a request is rejected or cannot be made."""
+
+import enum
+
+from tidelock import _ports_pb2 as wire
+
+
+class Code(enum.Enum):
+    """What went wrong."""
+
+    BAD_REQUEST = enum.auto()
+    UNAUTHENTICATED = enum.auto()
+    FORBIDDEN = enum.auto()
+    NOT_FOUND = enum.auto()
+    WRONG_DIRECTION = enum.auto()
+    GONE = enum.auto()
+    """The seq is at or below the client's done."""
+    CONFLICT = enum.auto()
+    """The seq was used with another value."""
+    TOO_LARGE = enum.auto()
+    TOO_MANY = enum.auto()
+    SUPERSEDED = enum.auto()
+    """Another session resumed under this client's name."""
+    FORGOTTEN = enum.auto()
+    UNREACHABLE = enum.auto()
+    CLOSED = enum.auto()
+    """The session was closed. Unanswered operations may or may not have happened."""
+    INTERNAL = enum.auto()
+
+
+class TidelockError(Exception):
+    """A request that the cluster rejected, or that could not be brought to it. The message is meant for people."""
+
+    def __init__(self, code: Code, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+_CODES = {number: Code.__members__.get(name, Code.INTERNAL) for name, number in wire.Error.Code.items()}
+_CODES[wire.Error.NO_SUCH_PORT] = Code.NOT_FOUND
+
+
+def from_wire(error: wire.Error) -> TidelockError:
+    return TidelockError(_CODES.get(error.code, Code.INTERNAL), error.message)

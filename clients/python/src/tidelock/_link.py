@@ -1,0 +1,264 @@
+"""Keeps one stream open to whichever server leads a port. Owned by the loop.
+
+A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside it,
+and moves only when one of them opens as the leader. Time is counted in ticks of the loop, so a client that was itself
+held up blames no server.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Protocol
+
+import grpc
+
+from tidelock import _ports_pb2 as wire
+from tidelock._errors import Code, TidelockError, from_wire
+from tidelock._servers import Servers
+
+TICK_SECONDS = 0.025
+
+
+def ticks(seconds: float) -> int:
+    return round(seconds / TICK_SECONDS)
+
+
+_BRIEF_TICKS = ticks(0.05)
+_PING_TICKS = ticks(0.2)
+_SUSPECT_TICKS = ticks(0.4)
+_ABANDON_TICKS = ticks(10)
+_EAGER_SEARCH_TICKS = ticks(2)
+# A port that was open may be missing for a moment while its connector is redeployed.
+_UNKNOWN_PORT_TICKS = ticks(5)
+
+_FINAL_STATUSES = {
+    grpc.StatusCode.UNAUTHENTICATED: Code.UNAUTHENTICATED,
+    grpc.StatusCode.PERMISSION_DENIED: Code.FORBIDDEN,
+    grpc.StatusCode.INVALID_ARGUMENT: Code.BAD_REQUEST,
+}
+
+
+class Listener(Protocol):
+    """The session above the link."""
+
+    def on_opened(self, opened: wire.Opened) -> None:
+        """A new stream is open, and knows nothing of what was sent on earlier ones."""
+
+    def on_response(self, response: wire.Response) -> None:
+        """The open stream has answers."""
+
+    def next_request(self) -> wire.Request | None:
+        """The stream can carry another message."""
+
+    def end(self, error: TidelockError) -> None:
+        """The link cannot go on."""
+
+
+class _Stream:
+    def __init__(self, link: "Link", servers: Servers, address: str, opening: wire.Open) -> None:
+        self.address = address
+        self.channel = servers.channel(address)
+        self.quiet_ticks = 0
+        self.dropped = False
+        self.wake = asyncio.Event()
+        self._link = link
+        self._ping_wanted = False
+        self._call = self.channel.call()
+        self._tasks = [servers.spawn(self._read()), servers.spawn(self._write(wire.Request(open=opening)))]
+
+    def ping(self) -> None:
+        self._ping_wanted = True
+        self.wake.set()
+
+    def cancel(self) -> None:
+        self.dropped = True
+        self._call.cancel()
+        for task in self._tasks:
+            task.cancel()
+
+    async def _write(self, request: wire.Request | None) -> None:
+        try:
+            while not self.dropped:
+                if request is None:
+                    await self.wake.wait()
+                else:
+                    await self._call.write(request)
+                self.wake.clear()
+                request = self._link.next_request(self)
+                if self._ping_wanted:
+                    self._ping_wanted = False
+                    request = request or wire.Request()
+                    request.ping = True
+        except (grpc.RpcError, grpc.aio.BaseError, asyncio.InvalidStateError):
+            return  # The reading task reports why the stream ended.
+
+    async def _read(self) -> None:
+        try:
+            while not self.dropped and (response := await self._call.read()) is not grpc.aio.EOF:
+                self._link.on_message(self, response)
+            self._link.on_close(self, None, "the server ended the stream")
+        except grpc.aio.AioRpcError as error:
+            self._link.on_close(self, _FINAL_STATUSES.get(error.code()), error.details() or error.code().name)
+
+
+class Link:
+    def __init__(self, servers: Servers, opening: wire.Open, listener: Listener) -> None:
+        self._servers = servers
+        self._opening = opening
+        self._listener = listener
+        self._streams: dict[str, _Stream] = {}
+        self._current: _Stream | None = None
+        # Servers that were asked in this round of the search. Redirects that run in a circle stop at them.
+        self._asked: set[str] = set()
+        self._copies: list[str] = []
+        self._ever_opened = False
+        self._stopped = False
+        self._search_ticks = 0
+        self._rounds = 0
+        self._unknown_port_since: int | None = None
+        self._trouble = "no server has answered"
+
+    def wake(self) -> None:
+        """Has the stream ask for requests as soon as it can carry them."""
+        if self._current is not None:
+            self._current.wake.set()
+
+    def trouble(self) -> str:
+        """Why an answer may be missing."""
+        stream = self._current
+        if stream is None:
+            return self._trouble
+        return f"{stream.address} {'has not settled it' if stream.quiet_ticks < _SUSPECT_TICKS else 'is silent'}"
+
+    def tick(self, expects_answers: bool) -> None:
+        stream = self._current
+        if stream is not None:
+            if expects_answers or stream.quiet_ticks >= _PING_TICKS:
+                self._stayed_quiet(stream)
+            if stream.quiet_ticks < _SUSPECT_TICKS:
+                return
+        for other in list(self._streams.values()):
+            if other is not stream:
+                other.quiet_ticks += 1
+            if other.quiet_ticks >= _ABANDON_TICKS:
+                self._broke(other, "no answer")
+        if self._search_ticks % ticks(0.075 if self._search_ticks < _EAGER_SEARCH_TICKS else 0.25) == 0:
+            self._asked.clear()
+            self.ask_next()
+        self._search_ticks += 1
+
+    def stop(self) -> None:
+        self._stopped = True
+        self._drop_all_but(None)
+
+    def ask_next(self) -> None:
+        """Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved."""
+        turn = self._rounds
+        self._rounds += 1
+        if turn % 4 == 3 or not self._ask_one_of(self._copies, turn):
+            self._ask_one_of(self._servers.healthiest_first(), turn // 4 if self._copies else turn)
+
+    def next_request(self, stream: _Stream) -> wire.Request | None:
+        return self._listener.next_request() if stream is self._current else None
+
+    def on_message(self, stream: _Stream, response: wire.Response) -> None:
+        if stream.dropped:
+            return
+        opened = stream is not self._current and response.HasField("opened")
+        if stream is not self._current or stream.quiet_ticks >= _SUSPECT_TICKS:
+            self._servers.answered(stream.address)
+            if opened or stream is self._current:
+                self._settle_on(stream)
+        stream.quiet_ticks = 0
+        if opened:
+            self._ever_opened = True
+            # Only the first stream resumes. Two processes with one name would otherwise end each other for ever.
+            self._opening.resume = False
+            self._note_copies(stream.address, response.opened.fallbacks)
+            self._listener.on_opened(response.opened)
+        if stream is self._current:
+            self._listener.on_response(response)
+        if response.HasField("redirect"):
+            self._follow(stream, response.redirect)
+        elif response.HasField("error"):
+            self._rejected(stream, from_wire(response.error))
+
+    def on_close(self, stream: _Stream, final: Code | None, cause: str) -> None:
+        if stream.dropped:
+            return
+        if final is None:
+            self._broke(stream, cause)
+            self.ask_next()
+        else:
+            self._listener.end(TidelockError(final, cause))
+
+    def _stayed_quiet(self, stream: _Stream) -> None:
+        stream.quiet_ticks += 1
+        if stream.quiet_ticks == _BRIEF_TICKS and self._servers.is_troubled(stream.address):
+            # Another session of this connection has already sat out the wait.
+            stream.ping()
+            stream.quiet_ticks = _SUSPECT_TICKS
+        elif stream.quiet_ticks == _PING_TICKS:
+            stream.ping()
+        elif stream.quiet_ticks == _SUSPECT_TICKS:
+            self._servers.silent(stream.address)
+
+    def _ask_one_of(self, addresses: list[str], start: int) -> bool:
+        return any(self._ask(addresses[(start + i) % len(addresses)]) for i in range(len(addresses)))
+
+    def _ask(self, address: str) -> bool:
+        if self._stopped or address in self._streams or address in self._asked or not self._servers.may_dial(address):
+            return False
+        self._asked.add(address)
+        self._streams[address] = _Stream(self, self._servers, address, self._opening)
+        return True
+
+    def _settle_on(self, stream: _Stream) -> None:
+        self._drop_all_but(stream)
+        self._current = stream
+        self._asked.clear()
+        self._search_ticks = 0
+        self._unknown_port_since = None
+
+    def _note_copies(self, leader: str, fallbacks: Sequence[str]) -> None:
+        named = [address for address in dict.fromkeys([*fallbacks, leader]) if address]
+        if fallbacks:
+            self._copies = named
+        self._servers.learn(named)
+
+    def _follow(self, stream: _Stream, redirect: wire.Redirect) -> None:
+        self._drop(stream)
+        self._unknown_port_since = None
+        self._note_copies(redirect.leader, redirect.fallbacks)
+        if not redirect.leader:
+            self._trouble = "the port's shard has no leader"
+        elif self._ask(redirect.leader):
+            self._trouble = f"the port's leader, {redirect.leader}, has not answered"
+
+    def _rejected(self, stream: _Stream, error: TidelockError) -> None:
+        self._drop(stream)
+        self._trouble = f"{stream.address}: {error}"
+        if error.code is Code.NOT_FOUND and self._ever_opened:
+            if self._unknown_port_since is None:
+                self._unknown_port_since = self._search_ticks
+            if self._search_ticks - self._unknown_port_since >= _UNKNOWN_PORT_TICKS:
+                self._listener.end(error)
+        elif error.code is not Code.TOO_MANY:
+            self._listener.end(error)
+
+    def _broke(self, stream: _Stream, cause: str) -> None:
+        self._trouble = f"{stream.address}: {cause}"
+        self._servers.broken(stream.channel)
+        self._drop(stream)
+
+    def _drop_all_but(self, kept: _Stream | None) -> None:
+        for stream in list(self._streams.values()):
+            if stream is not kept:
+                self._drop(stream)
+
+    def _drop(self, stream: _Stream) -> None:
+        if not stream.dropped:
+            stream.cancel()
+            del self._streams[stream.address]
+            self._servers.leave(stream.channel)
+            if stream is self._current:
+                self._current = None

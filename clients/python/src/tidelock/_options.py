@@ -1,0 +1,58 @@
+"""How to reach a cluster, and who a session is. Both check what the caller gave."""
+
+import os
+import re
+import ssl
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+
+MAX_WINDOW = 32_768
+CONNECT_TIMEOUT_SECONDS = 10.0
+
+
+class ClusterOptions:
+    def __init__(
+        self, addresses: str | Sequence[str] | None, authority: str | Path | None, token: str | None, timeout: float
+    ) -> None:
+        if addresses is None:
+            addresses = os.environ.get("TIDELOCK_CLUSTER") or "127.0.0.1:7400"
+        listed = addresses.split(",") if isinstance(addresses, str) else addresses
+        self.addresses = [address.strip() for address in listed if address.strip()]
+        if not self.addresses:
+            raise ValueError("a cluster needs at least one address, as HOST:PORT")
+        for address in self.addresses:
+            parts = re.fullmatch(r"(?:\[[^\]]+\]|[^\s:/]+):([0-9]+)", address)
+            if parts is None or int(parts[1]) > 65_535:
+                raise ValueError(f"'{address}' is not HOST:PORT")
+        authority = os.environ.get("TIDELOCK_CA") if authority is None else authority
+        self.authority_pem = _read_authority(Path(authority)) if authority else None
+        self.token = (os.environ.get("TIDELOCK_TOKEN", "") if token is None else token).strip()
+        if not re.fullmatch("[!-~]*", self.token):
+            raise ValueError("the token has a space or a character that is not ASCII")
+        self.connect_timeout = timeout
+
+
+def _read_authority(path: Path) -> bytes:
+    try:
+        # gRPC would only log a bad file, and fail each dial.
+        ssl.create_default_context(cafile=path)
+        return path.read_bytes()
+    except OSError as error:
+        raise ValueError(f"cannot read a PEM certificate from {path}: {error}") from error
+
+
+class SessionOptions:
+    def __init__(self, client: str | None, starting_at: int | None, window: int, keep_outcomes: bool) -> None:
+        if client == "":
+            raise ValueError("a client's name cannot be empty")
+        if starting_at is not None and starting_at < 1:
+            raise ValueError(f"seq starts at 1, so it cannot be {starting_at}")
+        if not 1 <= window <= MAX_WINDOW:
+            raise ValueError(f"the window must be from 1 to {MAX_WINDOW}, not {window}")
+        self.client = client or f"tmp-{uuid.uuid4()}"
+        self.forget_on_close = client is None and not keep_outcomes
+        self.resume = client is not None and not keep_outcomes
+        self.starting_at = starting_at
+        self.window = window
+        self.keep_outcomes = keep_outcomes

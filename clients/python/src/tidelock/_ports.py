@@ -1,0 +1,131 @@
+"""All that the blocking and the asyncio clients share. They add only their ways of waiting."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+from tidelock._errors import Code, TidelockError
+from tidelock._options import ClusterOptions, SessionOptions
+from tidelock._servers import Servers
+from tidelock._session import Session
+from tidelock._subscription import Subscription
+from tidelock._values import Completed, Refused, to_payload
+from tidelock._window import NEVER, Operation, Promise
+
+
+def _deadline(timeout: float | None) -> float:
+    if timeout is None:
+        return NEVER
+    if math.isnan(timeout):
+        raise ValueError("the timeout is not a number")
+    return time.monotonic() + timeout
+
+
+class Connection:
+    """Its coroutines all run on one loop."""
+
+    def __init__(self, options: ClusterOptions) -> None:
+        self._servers = Servers(options)
+        self._sessions: list[Session] = []
+        self._closed = False
+
+    async def open(self, port: str, options: SessionOptions, puts: bool) -> Session:
+        if self._closed:
+            raise TidelockError(Code.CLOSED, "the connection is closed")
+        session = Session(self._servers, port, options, puts)
+        self._sessions = [other for other in self._sessions if other.failure is None] + [session]
+        try:
+            await session.opened.wait()
+        except asyncio.CancelledError:
+            session.end(TidelockError(Code.CLOSED, "opening was cancelled"))
+            raise
+        session.require_open()
+        return session
+
+    async def close(self) -> None:
+        self._closed = True
+        await asyncio.gather(*(session.close() for session in self._sessions))
+        await self._servers.close()
+
+
+class PortSession:
+    """What writers and readers have in common."""
+
+    def __init__(self, session: Session, new_promise: Callable[[], Promise]) -> None:
+        self._session = session
+        self._new_promise = new_promise
+        self.port = session.port
+        self.client = session.options.client
+        self.done_at_open = session.at_open.done
+        """The client's done when the session opened."""
+        self.next_seq_at_open = session.at_open.next_seq
+        """The client's first unused seq when the session opened. Outcomes were kept between the two."""
+
+    @property
+    def next_seq(self) -> int:
+        """The number that the next operation will get."""
+        return self._session.window.next
+
+    @property
+    def outstanding(self) -> int:
+        """How many operations have not settled."""
+        return self._session.window.unsettled
+
+    @property
+    def room(self) -> int:
+        """How many more operations fit the window now. A call that does not fit waits, for at most its timeout."""
+        with self._session.lock:
+            return max(0, self._session.window.room())
+
+    def cancel(self) -> None:
+        """Has the operations that are still waiting refused. Any that wins the race completes as usual."""
+        self._session.cancel()
+
+
+class PortWriter(PortSession):
+    def _start(self, value: object, timeout: float | None, promise: Promise) -> tuple[Operation, Promise | None]:
+        operation = Operation(to_payload(value), promise, _deadline(timeout))
+        return operation, self._session.submit(operation, self._new_promise)
+
+    def _repeat(self, seq: int, timeout: float | None, promise: Promise) -> None:
+        session = self._session
+        with session.lock:
+            operation = session.answers.unheard.get(seq)
+            if operation is None:
+                raise ValueError(f"put {seq} on {self.port} did not end as unknown")
+            if operation.promise is not None and not operation.promise.done():
+                raise ValueError(f"put {seq} on {self.port} is being repeated already")
+            session.inherit(operation, promise, _deadline(timeout))
+
+
+class PortReader(PortSession):
+    _subscription: Subscription | None = None
+
+    def acknowledge(self, seq: int) -> None:
+        """Says that the item of take `seq` has been dealt with. Each item needs its own call, in any order."""
+        with self._session.lock:
+            self._session.acknowledge(seq)
+            if self._subscription is not None:
+                self._subscription.refill()
+
+    def _start(self, timeout: float | None, promise: Promise) -> tuple[Operation, Promise | None]:
+        """A take that nobody heard the end of may yet bring an item, so it goes before any new one."""
+        session, deadline = self._session, _deadline(timeout)
+        with session.lock:
+            if self._subscription is not None:
+                raise RuntimeError(f"the reader of {self.port} has been iterated, so its items go to the iteration")
+            session.require_open()
+            while session.answers.unheard:
+                earlier = session.answers.unheard.pop(min(session.answers.unheard))
+                if not isinstance(earlier.word, Refused):
+                    session.inherit(earlier, promise, deadline)
+                    return earlier, None
+            operation = Operation(None, promise, deadline)
+            return operation, session.submit(operation, self._new_promise)
+
+    def _poll(self) -> Completed | Promise | None:
+        if self._subscription is None:
+            with self._session.lock:
+                self._subscription = self._subscription or Subscription(self._session)
+        return self._subscription.poll(self._new_promise)

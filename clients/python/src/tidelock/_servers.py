@@ -1,0 +1,100 @@
+"""The servers that one connection knows of, its channels to them, and which have been failing. Owned by the loop."""
+
+import asyncio
+import time
+from collections.abc import Coroutine, Iterable
+from typing import Any
+
+import grpc
+
+from tidelock import _ports_pb2 as wire
+from tidelock._options import ClusterOptions
+
+_REDIAL_SECONDS = 0.25
+_CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", 256 << 20),
+    ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.service_config_disable_resolution", 1),
+    # Otherwise a new channel would inherit the old one's socket and back-off.
+    ("grpc.use_local_subchannel_pool", 1),
+    # A fixed window turns off the pings with which gRPC would size it.
+    ("grpc.http2.bdp_probe", 0),
+    ("grpc.http2.lookahead_bytes", 8 << 20),
+)
+
+
+class Channel:
+    def __init__(self, address: str, options: ClusterOptions) -> None:
+        target = f"dns:///{address}"
+        if options.authority_pem is None:
+            self.grpc = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
+        else:
+            credentials = grpc.ssl_channel_credentials(options.authority_pem)
+            self.grpc = grpc.aio.secure_channel(target, credentials, _CHANNEL_OPTIONS)
+        self.address = address
+        self.streams = 0
+        self._metadata = (("authorization", f"Bearer {options.token}"),) if options.token else ()
+        self._session = self.grpc.stream_stream(
+            "/tidelock.v1.Ports/Session", wire.Request.SerializeToString, wire.Response.FromString
+        )
+
+    def call(self) -> Any:
+        self.streams += 1
+        return self._session(metadata=self._metadata)
+
+
+class Servers:
+    def __init__(self, options: ClusterOptions) -> None:
+        self.options = options
+        self._known = dict.fromkeys(options.addresses)
+        self._channels: dict[str, Channel] = {}
+        self._troubled_at: dict[str, float] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        """Runs a task that `close` waits for."""
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    def learn(self, addresses: Iterable[str]) -> None:
+        self._known.update(dict.fromkeys(addresses))
+
+    def healthiest_first(self) -> list[str]:
+        return sorted(self._known, key=self.is_troubled)
+
+    def is_troubled(self, address: str) -> bool:
+        return address in self._troubled_at
+
+    def may_dial(self, address: str) -> bool:
+        since = self._troubled_at.get(address)
+        return since is None or address in self._channels or time.monotonic() - since >= _REDIAL_SECONDS
+
+    def answered(self, address: str) -> None:
+        self._troubled_at.pop(address, None)
+
+    def silent(self, address: str) -> None:
+        self._troubled_at[address] = time.monotonic()
+
+    def channel(self, address: str) -> Channel:
+        if address not in self._channels:
+            self._channels[address] = Channel(address, self.options)
+        return self._channels[address]
+
+    def broken(self, channel: Channel) -> None:
+        """The next stream dials afresh, and so escapes gRPC's back-off. The channel's other streams may run on."""
+        self.silent(channel.address)
+        if self._channels.get(channel.address) is channel:
+            del self._channels[channel.address]
+
+    def leave(self, channel: Channel) -> None:
+        channel.streams -= 1
+        if channel.streams == 0 and self._channels.get(channel.address) is not channel:
+            self.spawn(channel.grpc.close())
+
+    async def close(self) -> None:
+        while self._channels:
+            self.spawn(self._channels.popitem()[1].grpc.close())
+        await asyncio.gather(*self._tasks, return_exceptions=True)

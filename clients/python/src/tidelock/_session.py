@@ -1,0 +1,284 @@
+"""One client on one port: it numbers operations, sends them in batches, and repeats them on each new stream.
+
+Callers on any thread hand in promises, under `lock`. The rest runs on the loop, which keeps the promises only after it
+has let go of the lock. Closing cancels what waits, then saves `done` or forgets the client.
+"""
+
+import asyncio
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+
+from tidelock import _ports_pb2 as wire
+from tidelock._answers import Answers
+from tidelock._done import Done
+from tidelock._errors import Code, TidelockError
+from tidelock._link import TICK_SECONDS, Link, ticks
+from tidelock._options import SessionOptions
+from tidelock._servers import Servers
+from tidelock._window import GRACE_SECONDS, NEVER, Operation, Promise, Window
+
+_LAZY_DONE_TICKS = ticks(0.5)
+_EXPIRY_TICKS = ticks(0.1)
+_CLOSE_TICKS = ticks(5)
+_MAX_BACK_OFF_TICKS = ticks(0.2)
+# A message costs far more than the operations in it, so they are gathered for this long while answers are due.
+_GATHER_SECONDS = 0.002
+
+
+class Session:
+    def __init__(self, servers: Servers, port: str, options: SessionOptions, puts: bool) -> None:
+        self.port = port
+        self.options = options
+        self.lock = threading.RLock()
+        self.window = Window(options.window)
+        self.answers = Answers(self.window, puts)
+        self.at_open = wire.Opened()
+        self.failure: TidelockError | None = None
+        self.closing_since: int | None = None
+        self._has_timeouts = False
+        # Called under the lock after answers have been applied, and at the end.
+        self.on_progress: Callable[[], None] = lambda: None
+        self._loop = asyncio.get_running_loop()
+        self.opened = asyncio.Event()
+        self.ended = asyncio.Event()
+        self._puts = puts
+        self._servers = servers
+        self._done = Done(self.window, None)
+        # Operations that wait for room, each with the promise of its admission.
+        self._backlog: deque[tuple[Operation, Promise]] = deque()
+        self._ticks = self._back_off_ticks = self._back_off_until = 0
+        self._sent_at = 0.0
+        self._flush_due = self._cancel_wanted = self._forget_sent = False
+        self._link = Link(servers, wire.Open(port=port, client=options.client, resume=options.resume), self)
+        self._link.ask_next()
+        self._timer = self._loop.call_later(TICK_SECONDS, self._tick)
+
+    def require_open(self) -> None:
+        if self.failure is not None:
+            raise TidelockError(self.failure.code, self.failure.message)
+        if self.closing_since is not None:
+            raise self._closed()
+
+    def submit(self, operation: Operation, new_promise: Callable[[], Promise]) -> Promise | None:
+        """Returns None if the operation fits the window, and otherwise the promise of its admission."""
+        with self.lock:
+            self.require_open()
+            if operation.deadline != NEVER:
+                self._has_timeouts = True
+            if self._backlog or self.window.room() <= 0:
+                admission = new_promise()
+                self._backlog.append((operation, admission))
+                return admission
+            self.window.add(operation)
+            if not self._flush_due:
+                self.flush()
+            return None
+
+    def inherit(self, operation: Operation, promise: Promise, deadline: float) -> None:
+        """Gives an operation that nobody heard the end of a new caller. Needs the lock."""
+        self.answers.inherit(operation, promise, deadline)
+        self._has_timeouts = True
+        self.flush()
+
+    def withdraw(self, operation: Operation) -> None:
+        """Its caller has stopped waiting. It is dropped if it has no seq yet; a take is left to the next caller."""
+        with self.lock:
+            if operation.seq == 0:
+                self._backlog = deque(entry for entry in self._backlog if entry[0] is not operation)
+            elif not self._puts:
+                self.answers.set_aside(operation)
+
+    def acknowledge(self, seq: int) -> None:
+        with self.lock:
+            operation = self.window.operations.get(seq)
+            if operation is None and seq < self.window.next:
+                return
+            if operation is None or not operation.reported:
+                raise ValueError(f"take {seq} on {self.port} has not been answered")
+            self.window.release(seq)
+            if self._backlog or self.closing_since is not None or self._done.is_urgent():
+                self.flush()
+
+    def cancel(self) -> None:
+        """Each operation is left with no time, so the cancellation outlives a failover."""
+        with self.lock:
+            now = time.monotonic()
+            for operation in self.window.operations.values():
+                if operation.word is None:
+                    operation.deadline = min(operation.deadline, now)
+                    operation.give_up_at = min(operation.give_up_at, now + GRACE_SECONDS)
+                    operation.inherited = False
+                    self._has_timeouts = self._cancel_wanted = True
+            self.flush()
+
+    def save_done(self, promise: Promise) -> None:
+        with self.lock:
+            if self.failure is not None or self._done.is_saved():
+                self.answers.news.append((promise, self.failure))
+            else:
+                self._done.waiters.append((self._done.released(), promise))
+                self._done.send_again()
+            self.flush()
+
+    async def close(self) -> None:
+        with self.lock:
+            if self.closing_since is None and self.failure is None:
+                self.closing_since = self._ticks
+                self._refuse_backlog(NEVER, self._closed())
+                self._done.send_again()
+                self.cancel()
+        await self.ended.wait()
+
+    def flush(self) -> None:
+        """Has the loop send what is unsent and keep the promises that are due. Needs the lock."""
+        if not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon_threadsafe(self._flush)
+
+    def on_opened(self, opened: wire.Opened) -> None:
+        if opened.is_put_port != self._puts:
+            advice = "is an output: take from it" if self._puts else "is an input: put to it"
+            self.end(TidelockError(Code.WRONG_DIRECTION, f"{self.port} {advice}"))
+            return
+        with self.lock:
+            if not self.opened.is_set():
+                self.at_open = opened
+                keep = self.options.keep_outcomes
+                first_seq = self.options.starting_at or (opened.next_seq if self._puts or keep else opened.done + 1)
+                self.window.start_at(first_seq)
+                self._done = Done(self.window, None if keep else first_seq)
+            for operation in self.window.operations.values():
+                self.window.send_again(operation)
+            self._done.send_again()
+            self._back_off_until = 0
+            self._cancel_wanted = self._forget_sent = False
+        self._link.wake()
+        self.opened.set()
+
+    def on_response(self, response: wire.Response) -> None:
+        try:
+            with self.lock:
+                self._apply(response)
+                self._admit()
+                self.on_progress()
+                if self.window.unsent > 0 or self.closing_since is not None:
+                    self.flush()
+        except TidelockError as error:
+            self.end(error)
+        self._deliver()
+
+    def next_request(self) -> wire.Request | None:
+        with self.lock:
+            if self._forget_sent:
+                return None
+            if self.closing_since is not None and self._may_forget():
+                self._forget_sent = True
+                return wire.Request(forget=True)
+            send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until
+            if not (send_operations or self._cancel_wanted or self._done.is_unsent()):
+                return None
+            request = wire.Request()
+            self._done.add_to(request, self.closing_since is not None)
+            if self._cancel_wanted:
+                # A request's cancel follows its operations, and must not catch those that came after the call.
+                self._cancel_wanted = False
+                request.cancel = True
+            elif send_operations:
+                self._sent_at = time.monotonic()
+                self.window.fill(request, self._sent_at)
+            return request
+
+    def end(self, error: TidelockError) -> None:
+        with self.lock:
+            if self.failure is not None:
+                return
+            self.failure = error
+            self.answers.fail_all(error)
+            self._refuse_backlog(NEVER, error)
+            self.answers.news += [(promise, error) for _, promise in self._done.waiters]
+            self.on_progress()
+        self._timer.cancel()
+        self._link.stop()
+        self._deliver()
+        self.opened.set()
+        self.ended.set()
+
+    def _apply(self, response: wire.Response) -> None:
+        for run in response.completed:
+            self._done.bytes_taken += self.answers.completed(run)
+            self._back_off_ticks = 0
+        now = time.monotonic()
+        for answer in response.not_completed:
+            if self.answers.not_completed(answer, now) and self._ticks >= self._back_off_until:
+                self._back_off_ticks = min(_MAX_BACK_OFF_TICKS, self._back_off_ticks * 2 + 1)
+                self._back_off_until = self._ticks + self._back_off_ticks
+            self._has_timeouts = True
+        if response.done_saved:
+            self.answers.news += [(promise, None) for promise in self._done.saved(response.done_saved)]
+
+    def _admit(self) -> None:
+        while self._backlog and self.window.room() > 0:
+            operation, admission = self._backlog.popleft()
+            if not admission.done():
+                self.window.add(operation)
+                self.answers.news.append((admission, None))
+
+    def _refuse_backlog(self, due_by: float, error: TidelockError) -> None:
+        self.answers.news += [(promise, error) for waiting, promise in self._backlog if waiting.deadline <= due_by]
+        self._backlog = deque(entry for entry in self._backlog if entry[0].deadline > due_by)
+
+    def _flush(self) -> None:
+        with self.lock:
+            self._admit()
+            wait_seconds = self._sent_at + _GATHER_SECONDS - time.monotonic()
+            if wait_seconds > 0 and 0 < self.window.unsent < self.window.unsettled:
+                self._loop.call_later(wait_seconds, self._flush)
+                return
+            self._flush_due = False
+            settled = self.window.unsettled == 0 and not self._may_forget() and self._done.is_saved()
+        self._link.wake()
+        self._deliver()
+        if self.closing_since is not None and (settled or not self.opened.is_set()):
+            self.end(self._closed())
+
+    def _tick(self) -> None:
+        self._timer = self._loop.call_later(TICK_SECONDS, self._tick)
+        with self.lock:
+            self._ticks += 1
+            if self._has_timeouts and self._ticks % _EXPIRY_TICKS == 0:
+                now = time.monotonic()
+                full = f"not sent: too many operations on {self.port} are unanswered or unacknowledged"
+                self._refuse_backlog(now, TidelockError(Code.TOO_MANY, full))
+                self._has_timeouts = self.answers.expire(now, self._link.trouble()) or bool(self._backlog)
+            if self._ticks == self._back_off_until or (self._ticks % _LAZY_DONE_TICKS == 0 and self._done.is_unsent()):
+                self.flush()
+            expects_answers = self.window.unsettled > 0 or self.closing_since is not None or bool(self._done.waiters)
+        self._deliver()
+        cluster = self._servers.options
+        if not self.opened.is_set() and self._ticks * TICK_SECONDS > cluster.connect_timeout:
+            place = f"{self.port} at {','.join(cluster.addresses)}"
+            self.end(TidelockError(Code.UNREACHABLE, f"cannot open {place}: {self._link.trouble()}"))
+        elif self.closing_since is not None and self._ticks - self.closing_since > _CLOSE_TICKS:
+            self.end(TidelockError(Code.CLOSED, f"closed before the outcome was known: {self._link.trouble()}"))
+        else:
+            self._link.tick(expects_answers)
+
+    def _deliver(self) -> None:
+        with self.lock:
+            news, self.answers.news = self.answers.news, []
+        for promise, word in news:
+            if promise.done():
+                continue
+            if isinstance(word, TidelockError):
+                promise.set_exception(TidelockError(word.code, word.message))
+            else:
+                promise.set_result(word)
+
+    def _may_forget(self) -> bool:
+        """An item that was taken but not acknowledged exists only under this name, so the name has to stay."""
+        return self.options.forget_on_close and not self.window.operations
+
+    def _closed(self) -> TidelockError:
+        return TidelockError(Code.CLOSED, f"the session on {self.port} is closed")

@@ -1,0 +1,73 @@
+"""Keeps a reader's takes topped up while it is iterated.
+
+A port without a buffer fires only while takes are waiting, so the stock of takes doubles until half of it lasts a
+fifth of a second, and shrinks when it lasts far longer. Items that are not yet handed over count as stock, so a slow
+caller slows the takes.
+"""
+
+import time
+from collections.abc import Callable
+
+from tidelock._errors import TidelockError
+from tidelock._session import Session
+from tidelock._values import Completed
+from tidelock._window import NEVER, Operation, Promise
+
+_MIN_STOCK = 64
+_TOO_SOON_SECONDS = 0.2
+_TOO_LATE_SECONDS = 5.0
+
+
+class Subscription:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._stock = min(_MIN_STOCK, session.options.window)
+        self._topped_up_at = time.monotonic() - _TOO_SOON_SECONDS
+        self._waiters: list[Promise] = []
+        answers = session.answers
+        answers.subscribed = True
+        unheard = (answers.unheard.pop(seq) for seq in sorted(answers.unheard))
+        answers.inbox.extend(take.word for take in unheard if take.reported and isinstance(take.word, Completed))
+        session.on_progress = self._on_progress
+
+    def poll(self, new_promise: Callable[[], Promise]) -> Completed | Promise | None:
+        """The next item, or a promise to wait for before asking again, or None once the reader is closed."""
+        session = self._session
+        with session.lock:
+            if session.closing_since is not None:
+                return None
+            session.require_open()
+            self.refill()
+            if not session.answers.inbox:
+                self._waiters = [waiter for waiter in self._waiters if not waiter.done()] + [new_promise()]
+                return self._waiters[-1]
+            word = session.answers.inbox.popleft()
+        if isinstance(word, TidelockError):
+            raise word
+        return word
+
+    def refill(self) -> None:
+        """Needs the session's lock."""
+        session, window = self._session, self._session.window
+        outstanding = window.unsettled + len(session.answers.inbox)
+        if outstanding > self._stock // 2 or window.room() <= 0:
+            return
+        if session.closing_since is not None or session.failure is not None:
+            return
+        now = time.monotonic()
+        if now - self._topped_up_at < _TOO_SOON_SECONDS:
+            self._stock *= 2
+        elif now - self._topped_up_at > _TOO_LATE_SECONDS:
+            self._stock = max(_MIN_STOCK, self._stock // 2)
+        self._stock = min(self._stock, session.options.window)
+        self._topped_up_at = now
+        for _ in range(min(window.room(), self._stock - outstanding)):
+            window.add(Operation(None, None, NEVER))
+        session.flush()
+
+    def _on_progress(self) -> None:
+        session = self._session
+        self.refill()
+        if session.answers.inbox or session.failure is not None:
+            session.answers.news += [(waiter, None) for waiter in self._waiters]
+            self._waiters.clear()

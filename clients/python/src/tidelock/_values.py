@@ -1,0 +1,84 @@
+"""Values, and how operations end."""
+
+import json
+from dataclasses import dataclass
+from typing import Any
+
+from tidelock._errors import Code, TidelockError
+
+MAX_VALUE_BYTES = 2 << 20
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+
+
+@dataclass(slots=True)
+class Payload:
+    """A value as it travels: a UTF-8 JSON text, or any bytes if `opaque`. It arrives as it was sent."""
+
+    data: bytes
+    opaque: bool = False
+
+    @staticmethod
+    def json(text: str) -> "Payload":
+        """A value that is JSON text already."""
+        return Payload(text.encode())
+
+    def text(self) -> str:
+        return self.data.decode()
+
+    def parse(self) -> Any:
+        return json.loads(self.data)
+
+
+def to_payload(value: object) -> Payload:
+    if isinstance(value, Payload):
+        payload = value
+    elif isinstance(value, (bytes, bytearray, memoryview)):
+        payload = Payload(bytes(value), True)
+    else:
+        payload = Payload(_ENCODER.encode(value).encode())
+    if len(payload.data) > MAX_VALUE_BYTES:
+        size = len(payload.data)
+        raise TidelockError(Code.TOO_LARGE, f"the value has {size} bytes, and the limit is {MAX_VALUE_BYTES}")
+    return payload
+
+
+@dataclass(slots=True)
+class Completed:
+    """The step is saved. `negotiated` says whether it crossed a cut. Only a take has a `value`."""
+
+    seq: int
+    step: int
+    negotiated: bool
+    value: Payload | None
+
+    @property
+    def step_id(self) -> str:
+        """The step's id as HTTP and histories show it."""
+        return format(self.step, "x")
+
+    @property
+    def item(self) -> Payload:
+        """The value of a take."""
+        if self.value is None:
+            raise ValueError("the outcome of a put has no value")
+        return self.value
+
+
+@dataclass(slots=True)
+class Refused:
+    """The operation did not happen and never will."""
+
+    seq: int
+    reason: str
+
+
+@dataclass(slots=True)
+class Unknown:
+    """The timeout passed while the cluster could not be asked or the step was in doubt. It may yet complete."""
+
+    seq: int
+    reason: str
+
+
+Outcome = Completed | Refused | Unknown

@@ -1,0 +1,154 @@
+"""A session's operations, from the lowest that `done` may not pass to the newest. Guarded by the session's lock.
+
+An operation is unsent, then sent, then settled, then reported to its caller, and at last released: a put as soon as
+it is reported, and a take once its item is acknowledged.
+"""
+
+import math
+from typing import Any, Protocol
+
+from tidelock import _ports_pb2 as wire
+from tidelock._errors import TidelockError
+from tidelock._values import Outcome, Payload
+
+NEVER = math.inf
+# How long after its timeout an operation waits for the cluster's own verdict.
+GRACE_SECONDS = 1.0
+
+# With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB.
+_MESSAGE_BYTES = 1 << 20
+_MAX_PUT_BYTES = 32 << 20
+# Timeouts that differ by less travel as one.
+_TIMEOUT_SLACK_SECONDS = 0.01
+_MAX_TIMEOUT_MILLIS = 2**31 - 1
+
+
+class Promise(Protocol):
+    """What the futures of asyncio and of threads have in common."""
+
+    def done(self) -> bool:
+        """Whether it has a result, or was cancelled."""
+
+    def set_result(self, result: Any, /) -> None:
+        """Wakes whoever waits."""
+
+    def set_exception(self, error: BaseException, /) -> None:
+        """Wakes whoever waits, with an error."""
+
+
+class Operation:
+    __slots__ = ("seq", "value", "promise", "deadline", "give_up_at", "unsent", "word", "reported", "inherited")
+
+    def __init__(self, value: Payload | None, promise: Promise | None, deadline: float) -> None:
+        self.value = value
+        self.promise = promise
+        self.reset(deadline)
+
+    def reset(self, deadline: float) -> None:
+        self.seq = 0
+        self.deadline = deadline
+        # When the caller is told that the outcome is unknown.
+        self.give_up_at = deadline + GRACE_SECONDS
+        self.unsent = True
+        # How it settled.
+        self.word: Outcome | TidelockError | None = None
+        self.reported = False
+        # Whether its caller is a later one than the caller who started it.
+        self.inherited = False
+
+
+class Window:
+    def __init__(self, limit: int) -> None:
+        # Those that are not released, in the order of seq.
+        self.operations: dict[int, Operation] = {}
+        self.first = self.next = 1
+        self.unsent = self.unsettled = 0
+        self._limit = limit
+        # No operation below this is unsent.
+        self._send_from = 1
+        self._put_bytes = 0
+
+    def start_at(self, seq: int) -> None:
+        self.first = self.next = self._send_from = seq
+
+    def room(self) -> int:
+        return 0 if self._put_bytes >= _MAX_PUT_BYTES else self._limit - (self.next - self.first)
+
+    def add(self, operation: Operation) -> None:
+        operation.seq = self.next
+        self.operations[self.next] = operation
+        self.next += 1
+        self.unsent += 1
+        self.unsettled += 1
+        if operation.value is not None:
+            self._put_bytes += len(operation.value.data)
+
+    def settle(self, operation: Operation, word: Outcome | TidelockError) -> None:
+        if operation.unsent:
+            operation.unsent = False
+            self.unsent -= 1
+        operation.word = word
+        self.unsettled -= 1
+        if operation.value is not None:
+            self._put_bytes -= len(operation.value.data)
+            operation.value = None
+
+    def release(self, seq: int) -> None:
+        del self.operations[seq]
+        while self.first < self.next and self.first not in self.operations:
+            self.first += 1
+
+    def retract_newest(self) -> None:
+        """Frees the newest seq, which the cluster did not use up."""
+        self.next -= 1
+        del self.operations[self.next]
+        self._send_from = min(self._send_from, self.next)
+
+    def send_again(self, operation: Operation) -> None:
+        if operation.word is None and not operation.unsent:
+            operation.unsent = True
+            self.unsent += 1
+            self._send_from = min(self._send_from, operation.seq)
+
+    def fill(self, request: wire.Request, now: float) -> None:
+        """Moves unsent operations into the request, as many as fit one message."""
+        free_bytes = _MESSAGE_BYTES
+        self._send_from = max(self._send_from, self.first)
+        while self._send_from < self.next and free_bytes > 0:
+            head = self.operations.get(self._send_from)
+            if head is None or not head.unsent:
+                self._send_from += 1
+            else:
+                free_bytes = self._add_run(request, head, free_bytes, now)
+
+    def _add_run(self, request: wire.Request, head: Operation, free_bytes: int, now: float) -> int:
+        opaque = head.value is not None and head.value.opaque
+        earliest = head.deadline - _TIMEOUT_SLACK_SECONDS
+        latest = head.deadline + _TIMEOUT_SLACK_SECONDS
+        values = []
+        seq = head.seq
+        deadline = head.deadline
+        while free_bytes > 0:
+            operation = self.operations.get(seq)
+            if operation is None or not operation.unsent or not earliest <= operation.deadline <= latest:
+                break
+            if operation.value is not None:
+                if operation.value.opaque != opaque:
+                    break
+                values.append(operation.value.data)
+                free_bytes -= len(operation.value.data)
+            if operation.deadline > deadline:
+                deadline = operation.deadline
+            operation.unsent = False
+            seq += 1
+        self.unsent -= seq - head.seq
+        self._send_from = seq
+        run: wire.Puts | wire.Takes
+        if values:
+            run = request.puts.add(first_seq=head.seq, values=values, opaque=opaque)
+        else:
+            run = request.takes.add(first_seq=head.seq, count=seq - head.seq)
+        if deadline != NEVER:
+            # The cluster times each arrival afresh, so a repeat carries only what is left.
+            run.timeout_ms = min(_MAX_TIMEOUT_MILLIS, max(0, math.ceil((deadline - now) * 1000)))
+        return free_bytes

@@ -1,0 +1,139 @@
+"""The client for asyncio. Use a connection and its sessions from one event loop. Timeouts are in seconds."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TypeVar, cast
+
+from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions
+from tidelock._ports import Connection, PortReader, PortSession, PortWriter
+from tidelock._values import Completed, Outcome
+from tidelock._window import Operation, Promise
+
+__all__ = ["Reader", "Tidelock", "Writer", "connect"]
+
+_Self = TypeVar("_Self", bound="_Awaiting")
+
+
+class _Awaiting(PortSession):
+    async def save_done(self) -> None:
+        """Returns once the cluster has saved done for all that has been acknowledged so far."""
+        saved: asyncio.Future[None] = asyncio.Future()
+        self._session.save_done(saved)
+        await saved
+
+    async def close(self) -> None:
+        """Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds."""
+        await self._session.close()
+
+    async def __aenter__(self: _Self) -> _Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _wait(self, operation: Operation, promise: Promise) -> None:
+        try:
+            await cast("asyncio.Future[object]", promise)
+        except asyncio.CancelledError:
+            self._session.withdraw(operation)
+            raise
+
+
+class Writer(PortWriter, _Awaiting):
+    """Puts values to one port, in the order of the calls."""
+
+    async def put(self, value: object, timeout: float | None = None) -> Outcome:
+        """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
+        return await (await self.submit(value, timeout))
+
+    async def submit(self, value: object, timeout: float | None = None) -> asyncio.Future[Outcome]:
+        """Starts a put, waiting only for room in the window. Cancelling the future does not stop the put."""
+        outcome: asyncio.Future[Outcome] = asyncio.Future()
+        operation, admission = self._start(value, timeout, outcome)
+        if admission is not None:
+            await self._wait(operation, admission)
+        return outcome
+
+    async def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
+        """Waits again for a put whose outcome was unknown. Putting the value again could double it."""
+        outcome: asyncio.Future[Outcome] = asyncio.Future()
+        self._repeat(seq, timeout, outcome)
+        return await outcome
+
+
+class Reader(PortReader, _Awaiting):
+    """Takes items from one port. `async for` keeps takes outstanding, and runs until the reader is closed."""
+
+    async def take(self, timeout: float | None = None) -> Outcome:
+        """Takes one item. If the call is cancelled, the next take gets its item."""
+        outcome: asyncio.Future[Outcome] = asyncio.Future()
+        operation, admission = self._start(timeout, outcome)
+        if admission is not None:
+            await self._wait(operation, admission)
+        await self._wait(operation, outcome)
+        return outcome.result()
+
+    def __aiter__(self) -> "Reader":
+        return self
+
+    async def __anext__(self) -> Completed:
+        while (found := self._poll()) is not None:
+            if isinstance(found, Completed):
+                return found
+            await cast("asyncio.Future[None]", found)
+        raise StopAsyncIteration
+
+
+class Tidelock:
+    """A connection to a cluster. It dials servers as its sessions need them."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    async def writer(
+        self,
+        port: str,
+        client: str | None = None,
+        *,
+        starting_at: int | None = None,
+        window: int = MAX_WINDOW,
+        keep_outcomes: bool = False,
+    ) -> Writer:
+        """See `tidelock.Tidelock.writer`."""
+        options = SessionOptions(client, starting_at, window, keep_outcomes)
+        return Writer(await self._connection.open(port, options, puts=True), asyncio.Future)
+
+    async def reader(
+        self,
+        port: str,
+        client: str | None = None,
+        *,
+        starting_at: int | None = None,
+        window: int = MAX_WINDOW,
+        keep_outcomes: bool = False,
+    ) -> Reader:
+        """See `tidelock.Tidelock.reader`."""
+        options = SessionOptions(client, starting_at, window, keep_outcomes)
+        return Reader(await self._connection.open(port, options, puts=False), asyncio.Future)
+
+    async def close(self) -> None:
+        """Closes every session that is still open, and then the sockets."""
+        await self._connection.close()
+
+    async def __aenter__(self) -> "Tidelock":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+def connect(
+    addresses: str | Sequence[str] | None = None,
+    *,
+    authority: str | Path | None = None,
+    token: str | None = None,
+    connect_timeout: float = CONNECT_TIMEOUT_SECONDS,
+) -> Tidelock:
+    """See `tidelock.connect`."""
+    return Tidelock(Connection(ClusterOptions(addresses, authority, token, connect_timeout)))

@@ -1,0 +1,34 @@
+"""What the client decides by itself. The conformance suite covers all that needs a cluster."""
+
+import pickle
+import unittest
+
+import tidelock
+from tidelock import Code, Payload, TidelockError
+from tidelock._values import to_payload
+
+
+class Local(unittest.TestCase):
+    def test_values_become_json_or_opaque_bytes(self) -> None:
+        self.assertEqual(to_payload({"port": "Århus"}), Payload('{"port":"Århus"}'.encode()))
+        self.assertEqual(to_payload("1"), Payload(b'"1"'))
+        self.assertEqual(to_payload(bytearray(b"1")), Payload(b"1", opaque=True))
+        self.assertRaises(ValueError, to_payload, float("nan"))
+
+    def test_addresses_are_checked_before_anything_is_dialled(self) -> None:
+        for addresses in ("", "harbour", ":7400", "harbour:99999", "http://harbour:7400"):
+            self.assertRaisesRegex(ValueError, "HOST:PORT", tidelock.connect, addresses)
+        tidelock.connect(" localhost:7400, [::1]:7400,").close()
+
+    def test_a_token_may_end_in_a_newline_but_not_hold_one(self) -> None:
+        tidelock.connect(token="abc\r\n").close()
+        self.assertRaisesRegex(ValueError, "the token has", tidelock.connect, token="abc\ndef")
+
+    def test_a_closed_connection_opens_nothing(self) -> None:
+        cluster = tidelock.connect()
+        cluster.close()
+        self.assertRaisesRegex(TidelockError, "closed", cluster.writer, "queue/in")
+
+    def test_an_error_can_cross_to_another_process(self) -> None:
+        error = pickle.loads(pickle.dumps(TidelockError(Code.GONE, "too late")))
+        self.assertEqual((error.code, str(error)), (Code.GONE, "too late"))

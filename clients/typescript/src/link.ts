@@ -1,0 +1,242 @@
+import { type Client, type StatusObject, status } from "@grpc/grpc-js";
+import { type Code, TidelockError } from "./errors.js";
+import type { Call, Servers } from "./servers.js";
+import { type Open, type Opened, type Request, type Response, toError } from "./wire.js";
+
+export const TICK_MS = 25;
+
+const BRIEF_TICKS = 50 / TICK_MS;
+const PING_TICKS = 200 / TICK_MS;
+const SUSPECT_TICKS = 400 / TICK_MS;
+const ABANDON_TICKS = 10_000 / TICK_MS;
+const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
+/** A port that was open may be missing for a moment while its connector is redeployed. */
+const UNKNOWN_PORT_TICKS = 5_000 / TICK_MS;
+/** Operations gather in the session while this many messages are on their way to the socket. */
+const MAX_WRITES = 2;
+
+const FINAL_STATUSES: Partial<Record<status, Code>> = {
+  [status.UNAUTHENTICATED]: "UNAUTHENTICATED",
+  [status.PERMISSION_DENIED]: "FORBIDDEN",
+  [status.INVALID_ARGUMENT]: "BAD_REQUEST",
+};
+
+/** The session above the link. */
+export interface Listener {
+  /** A new stream is open, and knows nothing of what was sent on earlier ones. */
+  onOpened(opened: Opened): void;
+  onResponse(response: Response): void;
+  onWritable(): void;
+  /** The link cannot go on. */
+  end(error: TidelockError): void;
+}
+
+interface Stream {
+  readonly address: string;
+  readonly channel: Client;
+  readonly call: Call;
+  quietTicks: number;
+  writes: number;
+  dropped: boolean;
+}
+
+/**
+ * Keeps one stream open to whichever server leads a port.
+ *
+ * A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside
+ * it, and moves only when one of them opens as the leader. Time is counted in ticks of the event loop, so a client
+ * that was itself held up blames no server.
+ */
+export class Link {
+  readonly #servers: Servers;
+  readonly #listener: Listener;
+  readonly #streams = new Map<string, Stream>();
+  /** Servers that were asked in this round of the search. Redirects that run in a circle stop at them. */
+  readonly #asked = new Set<string>();
+  #open: Open;
+  #current: Stream | undefined;
+  #copies: string[] = [];
+  #everOpened = false;
+  #stopped = false;
+  #searchTicks = 0;
+  #rounds = 0;
+  #unknownPortSince: number | undefined;
+  #trouble = "no server has answered";
+
+  constructor(servers: Servers, open: Open, listener: Listener) {
+    this.#servers = servers;
+    this.#open = open;
+    this.#listener = listener;
+  }
+
+  isWritable(): boolean {
+    return this.#current !== undefined && this.#current.writes < MAX_WRITES;
+  }
+
+  send(request: Request): void {
+    const stream = this.#current;
+    if (stream === undefined) return;
+    stream.writes++;
+    stream.call.write(request, () => {
+      if (stream.writes-- === MAX_WRITES && stream === this.#current) this.#listener.onWritable();
+    });
+  }
+
+  /** Why an answer may be missing. */
+  trouble(): string {
+    const stream = this.#current;
+    if (stream === undefined) return this.#trouble;
+    return `${stream.address} ${stream.quietTicks < SUSPECT_TICKS ? "has not settled it" : "is silent"}`;
+  }
+
+  tick(expectsAnswers: boolean): void {
+    const stream = this.#current;
+    if (stream !== undefined) {
+      if (expectsAnswers || stream.quietTicks >= PING_TICKS) this.#stayedQuiet(stream);
+      if (stream.quietTicks < SUSPECT_TICKS) return;
+    }
+    for (const other of this.#streams.values()) {
+      if (other !== stream) other.quietTicks++;
+      if (other.quietTicks >= ABANDON_TICKS) this.#broke(other, "no answer");
+    }
+    const roundMs = this.#searchTicks < EAGER_SEARCH_TICKS ? 75 : 250;
+    if (this.#searchTicks++ % (roundMs / TICK_MS) === 0) {
+      this.#asked.clear();
+      this.askNext();
+    }
+  }
+
+  stop(): void {
+    this.#stopped = true;
+    for (const stream of this.#streams.values()) this.#drop(stream);
+  }
+
+  /** Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved. */
+  askNext(): void {
+    const round = this.#rounds++;
+    if (round % 4 === 3 || !this.#askOneOf(this.#copies, round)) {
+      this.#askOneOf(this.#servers.healthiestFirst(), this.#copies.length === 0 ? round : Math.floor(round / 4));
+    }
+  }
+
+  #askOneOf(addresses: readonly string[], round: number): boolean {
+    const start = round % addresses.length;
+    return [...addresses.slice(start), ...addresses.slice(0, start)].some((address) => this.#ask(address));
+  }
+
+  #ask(address: string): boolean {
+    if (this.#stopped || this.#streams.has(address) || this.#asked.has(address) || !this.#servers.mayDial(address)) {
+      return false;
+    }
+    const stream: Stream = { address, ...this.#servers.call(address), quietTicks: 0, writes: 0, dropped: false };
+    this.#asked.add(address);
+    this.#streams.set(address, stream);
+    stream.call.on("data", (response: Response) => this.#onMessage(stream, response));
+    // The end of a stream may be reported ahead of its last messages, which say where to go or why to stop.
+    stream.call.on("error", (error: StatusObject) => setImmediate(() => this.#onClose(stream, error)));
+    stream.call.on("end", () =>
+      setImmediate(() => this.#onClose(stream, { code: status.OK, details: "the server ended the stream" })),
+    );
+    stream.call.write({ open: this.#open });
+    return true;
+  }
+
+  #stayedQuiet(stream: Stream): void {
+    stream.quietTicks++;
+    if (stream.quietTicks === BRIEF_TICKS && this.#servers.isTroubled(stream.address)) {
+      // Another session of this connection has already sat out the wait.
+      this.send({ ping: true });
+      stream.quietTicks = SUSPECT_TICKS;
+    } else if (stream.quietTicks === PING_TICKS) {
+      this.send({ ping: true });
+    } else if (stream.quietTicks === SUSPECT_TICKS) {
+      this.#servers.silent(stream.address);
+    }
+  }
+
+  #onMessage(stream: Stream, response: Response): void {
+    if (stream.dropped) return;
+    const opened = stream === this.#current ? undefined : response.opened;
+    if (stream !== this.#current || stream.quietTicks >= SUSPECT_TICKS) {
+      this.#servers.answered(stream.address);
+      if (opened || stream === this.#current) this.#settleOn(stream);
+    }
+    stream.quietTicks = 0;
+    if (opened) {
+      this.#everOpened = true;
+      // Only the first stream resumes. Two processes with one name would otherwise end each other for ever.
+      this.#open = { ...this.#open, resume: false };
+      this.#noteCopies(stream.address, opened.fallbacks ?? []);
+      this.#listener.onOpened(opened);
+    }
+    if (stream === this.#current) this.#listener.onResponse(response);
+    if (response.redirect) {
+      this.#follow(stream, response.redirect.leader ?? "", response.redirect.fallbacks ?? []);
+    } else if (response.error) {
+      this.#rejected(stream, toError(response.error));
+    }
+  }
+
+  #onClose(stream: Stream, { code, details }: Pick<StatusObject, "code" | "details">): void {
+    if (stream.dropped) return;
+    const final = FINAL_STATUSES[code];
+    if (final === undefined) {
+      this.#broke(stream, details);
+      this.askNext();
+    } else {
+      this.#listener.end(new TidelockError(final, details));
+    }
+  }
+
+  #settleOn(stream: Stream): void {
+    for (const other of this.#streams.values()) {
+      if (other !== stream) this.#drop(other);
+    }
+    this.#current = stream;
+    this.#asked.clear();
+    this.#searchTicks = 0;
+    this.#unknownPortSince = undefined;
+  }
+
+  #noteCopies(leader: string, fallbacks: readonly string[]): void {
+    const named = [...new Set([...fallbacks, leader])].filter((address) => address !== "");
+    if (fallbacks.length > 0) this.#copies = named;
+    this.#servers.learn(named);
+  }
+
+  #follow(stream: Stream, leader: string, fallbacks: readonly string[]): void {
+    this.#drop(stream);
+    this.#unknownPortSince = undefined;
+    this.#noteCopies(leader, fallbacks);
+    if (leader === "") {
+      this.#trouble = "the port's shard has no leader";
+    } else if (this.#ask(leader)) {
+      this.#trouble = `the port's leader, ${leader}, has not answered`;
+    }
+  }
+
+  #rejected(stream: Stream, error: TidelockError): void {
+    this.#drop(stream);
+    this.#trouble = `${stream.address}: ${error.message}`;
+    if (error.code === "NOT_FOUND" && this.#everOpened) {
+      this.#unknownPortSince ??= this.#searchTicks;
+      if (this.#searchTicks - this.#unknownPortSince >= UNKNOWN_PORT_TICKS) this.#listener.end(error);
+    } else if (error.code !== "TOO_MANY") {
+      this.#listener.end(error);
+    }
+  }
+
+  #broke(stream: Stream, cause: string): void {
+    this.#trouble = `${stream.address}: ${cause}`;
+    this.#drop(stream);
+    this.#servers.broken(stream.address, stream.channel);
+  }
+
+  #drop(stream: Stream): void {
+    if (stream.dropped) return;
+    stream.dropped = true;
+    this.#streams.delete(stream.address);
+    if (stream === this.#current) this.#current = undefined;
+    stream.call.cancel();
+  }
+}

@@ -1,0 +1,91 @@
+import { randomUUID, X509Certificate } from "node:crypto";
+import { readFileSync } from "node:fs";
+
+export const MAX_WINDOW = 32_768;
+
+export interface ClusterOptions {
+  /** HOST:PORT of some servers, as a list or with commas. Default: TIDELOCK_CLUSTER, then 127.0.0.1:7400. */
+  addresses?: string | readonly string[] | undefined;
+  /** A PEM file with the cluster's authority. It turns TLS on. Default: TIDELOCK_CA. */
+  authority?: string | undefined;
+  /** Default: TIDELOCK_TOKEN. */
+  token?: string | undefined;
+  /** How long opening a session looks for a server. An open session never gives up. Default: 10,000. */
+  connectTimeoutMs?: number | undefined;
+}
+
+export interface SessionOptions {
+  /**
+   * A durable name. Opening it ends the name's other sessions on the port. A writer goes on at its next seq, and a
+   * reader first gets its unacknowledged items again. Without one, a random name is used and erased on closing.
+   */
+  client?: string | undefined;
+  /** Numbers operations from this seq. Those that the cluster has seen are repeats, and get their first outcomes. */
+  startingAt?: number | undefined;
+  /** How many operations may be unanswered or, for a reader, unacknowledged. At most and by default 32,768. */
+  window?: number | undefined;
+  /** Never says done, and leaves other sessions of the name alone, like a request over HTTP. */
+  keepOutcomes?: boolean | undefined;
+}
+
+/** Cluster options that have been checked and completed. */
+export class ClusterSettings {
+  readonly addresses: readonly string[];
+  readonly authorityPem: Buffer | undefined;
+  readonly token: string;
+  readonly connectTimeoutMs: number;
+
+  constructor(options: ClusterOptions) {
+    const { TIDELOCK_CLUSTER, TIDELOCK_CA, TIDELOCK_TOKEN } = process.env;
+    const given = options.addresses ?? (TIDELOCK_CLUSTER || "127.0.0.1:7400");
+    const listed = typeof given === "string" ? given.split(",") : given;
+    this.addresses = listed.map((address) => address.trim()).filter((address) => address !== "");
+    if (this.addresses.length === 0) throw new RangeError("a cluster needs at least one address, as HOST:PORT");
+    for (const address of this.addresses) {
+      const port = Number(/^(?:\[[^\]]+\]|[^\s:/]+):(\d+)$/.exec(address)?.[1]);
+      if (!(port <= 65_535)) throw new RangeError(`'${address}' is not HOST:PORT`);
+    }
+    const authority = options.authority ?? TIDELOCK_CA;
+    this.authorityPem = authority ? readAuthority(authority) : undefined;
+    this.token = (options.token ?? TIDELOCK_TOKEN ?? "").trim();
+    if (!/^[!-~]*$/.test(this.token)) throw new RangeError("the token has a space or a character that is not ASCII");
+    this.connectTimeoutMs = options.connectTimeoutMs ?? 10_000;
+  }
+}
+
+function readAuthority(path: string): Buffer {
+  try {
+    const pem = readFileSync(path);
+    // TLS would pass over a bad file, and fail each dial.
+    new X509Certificate(pem);
+    return pem;
+  } catch (cause) {
+    throw new RangeError(`cannot read a PEM certificate from ${path}: ${cause}`, { cause });
+  }
+}
+
+/** Session options that have been checked and completed. */
+export class SessionSettings {
+  readonly client: string;
+  readonly startingAt: number | undefined;
+  readonly window: number;
+  readonly keepOutcomes: boolean;
+  readonly forgetOnClose: boolean;
+  readonly resume: boolean;
+
+  constructor({ client, startingAt, window = MAX_WINDOW, keepOutcomes = false }: SessionOptions) {
+    if (client === "") throw new RangeError("a client's name cannot be empty");
+    if (startingAt !== undefined && !(Number.isSafeInteger(startingAt) && startingAt >= 1)) {
+      throw new RangeError(`seq starts at 1, so it cannot be ${startingAt}`);
+    }
+    if (!(Number.isInteger(window) && window >= 1 && window <= MAX_WINDOW)) {
+      throw new RangeError(`the window must be from 1 to ${MAX_WINDOW}, not ${window}`);
+    }
+    this.client = client ?? `tmp-${randomUUID()}`;
+    this.startingAt = startingAt;
+    this.window = window;
+    this.keepOutcomes = keepOutcomes;
+    this.forgetOnClose = client === undefined && !keepOutcomes;
+    this.resume = client !== undefined && !keepOutcomes;
+  }
+}

@@ -1,0 +1,80 @@
+import { type ChannelOptions, Client, type ClientDuplexStream, credentials, Metadata } from "@grpc/grpc-js";
+import type { ClusterSettings } from "./options.js";
+import { decode, encode, type Request, type Response } from "./wire.js";
+
+const REDIAL_MS = 250;
+const CHANNEL_OPTIONS: ChannelOptions = {
+  "grpc.max_receive_message_length": 256 << 20,
+  "grpc.enable_retries": 0,
+  "grpc.enable_http_proxy": 0,
+  "grpc.enable_channelz": 0,
+  "grpc.service_config_disable_resolution": 1,
+  // Otherwise a new channel would inherit the old one's socket and back-off.
+  "grpc.use_local_subchannel_pool": 1,
+  "grpc-node.flow_control_window": 8 << 20,
+};
+
+export type Call = ClientDuplexStream<Request, Response>;
+
+/** The servers that one connection knows of, its channels to them, and which of them have been failing. */
+export class Servers {
+  readonly #known: Set<string>;
+  readonly #channels = new Map<string, Client>();
+  readonly #troubledAtMs = new Map<string, number>();
+
+  constructor(readonly settings: ClusterSettings) {
+    this.#known = new Set(settings.addresses);
+  }
+
+  learn(addresses: readonly string[]): void {
+    for (const address of addresses) this.#known.add(address);
+  }
+
+  healthiestFirst(): string[] {
+    return [...this.#known].sort((a, b) => Number(this.isTroubled(a)) - Number(this.isTroubled(b)));
+  }
+
+  isTroubled(address: string): boolean {
+    return this.#troubledAtMs.has(address);
+  }
+
+  mayDial(address: string): boolean {
+    const since = this.#troubledAtMs.get(address);
+    return since === undefined || this.#channels.has(address) || performance.now() - since >= REDIAL_MS;
+  }
+
+  answered(address: string): void {
+    this.#troubledAtMs.delete(address);
+  }
+
+  silent(address: string): void {
+    this.#troubledAtMs.set(address, performance.now());
+  }
+
+  call(address: string): { channel: Client; call: Call } {
+    const { authorityPem, token } = this.settings;
+    let channel = this.#channels.get(address);
+    if (channel === undefined) {
+      const security = authorityPem ? credentials.createSsl(authorityPem) : credentials.createInsecure();
+      channel = new Client(`dns:${address}`, security, CHANNEL_OPTIONS);
+      this.#channels.set(address, channel);
+    }
+    const headers = new Metadata();
+    if (token) headers.set("authorization", `Bearer ${token}`);
+    return { channel, call: channel.makeBidiStreamRequest("/tidelock.v1.Ports/Session", encode, decode, headers) };
+  }
+
+  /** The next stream dials afresh, and so escapes gRPC's back-off. The channel's other streams may run on. */
+  broken(address: string, channel: Client): void {
+    this.silent(address);
+    if (this.#channels.get(address) === channel) {
+      this.#channels.delete(address);
+      channel.close();
+    }
+  }
+
+  close(): void {
+    for (const channel of this.#channels.values()) channel.close();
+    this.#channels.clear();
+  }
+}

@@ -1,0 +1,281 @@
+import { Answers } from "./answers.js";
+import { Done } from "./done.js";
+import { TidelockError } from "./errors.js";
+import { Link, type Listener, TICK_MS } from "./link.js";
+import type { SessionSettings } from "./options.js";
+import { Queue } from "./queue.js";
+import type { Servers } from "./servers.js";
+import { type Caller, GRACE_MS, type Operation, Window } from "./window.js";
+import { type Opened, type Request, type Response, toNumber } from "./wire.js";
+
+const LAZY_DONE_TICKS = 500 / TICK_MS;
+const EXPIRY_TICKS = 100 / TICK_MS;
+const CLOSE_TICKS = 5_000 / TICK_MS;
+const MAX_BACK_OFF_TICKS = 200 / TICK_MS;
+/** A message costs far more than the operations in it, so they are gathered for this long while answers are due. */
+const GATHER_MS = 2;
+
+/**
+ * One client on one port: it numbers operations, sends them in batches, and repeats them on each new stream. Closing
+ * cancels what waits, then saves `done` or forgets the client.
+ */
+export class Session implements Listener {
+  readonly window: Window;
+  readonly answers: Answers;
+  atOpen: Opened | undefined;
+  failure: TidelockError | undefined;
+
+  readonly #servers: Servers;
+  readonly #puts: boolean;
+  readonly #done: Done;
+  readonly #link: Link;
+  readonly #timer = setInterval(() => this.#tick(), TICK_MS);
+  /** Operations that wait for room. */
+  readonly #backlog = new Queue<Operation>();
+  readonly #watchers: (() => void)[] = [];
+  #ticks = 0;
+  #closingSince: number | undefined;
+  #backOffTicks = 0;
+  #backOffUntil = 0;
+  #sentAtMs = 0;
+  #flushDue = false;
+  #hasTimeouts = false;
+  #cancelWanted = false;
+  #forgetSent = false;
+
+  constructor(
+    servers: Servers,
+    readonly port: string,
+    readonly settings: SessionSettings,
+    puts: boolean,
+  ) {
+    this.#servers = servers;
+    this.#puts = puts;
+    this.window = new Window(settings.window);
+    this.answers = new Answers(this.window, puts);
+    this.#done = new Done(this.window);
+    this.#link = new Link(servers, { port, client: settings.client, resume: settings.resume }, this);
+    this.#link.askNext();
+  }
+
+  get isClosing(): boolean {
+    return this.#closingSince !== undefined;
+  }
+
+  room(): number {
+    return this.#backlog.length > 0 ? 0 : this.window.room();
+  }
+
+  /** Resolves after the next answers, acknowledgement or end. */
+  changed(): Promise<void> {
+    return new Promise((resolve) => this.#watchers.push(resolve));
+  }
+
+  requireOpen(): void {
+    if (this.failure) throw this.failure;
+    if (this.isClosing) throw this.#closed();
+  }
+
+  submit(operation: Operation): void {
+    this.requireOpen();
+    this.#hasTimeouts ||= operation.deadlineMs !== Infinity;
+    if (this.room() > 0) {
+      this.window.add(operation);
+      this.#flushSoon();
+    } else {
+      this.#backlog.push(operation);
+    }
+  }
+
+  /** Gives an operation that ended as unknown a new caller. */
+  inherit(operation: Operation, caller: Caller, deadlineMs: number): void {
+    if (operation.reported && operation.word !== undefined) {
+      caller(operation.word);
+    } else {
+      operation.caller = caller;
+      operation.giveUpAtMs = deadlineMs;
+      operation.inherited = this.#hasTimeouts = true;
+    }
+  }
+
+  acknowledge(seq: number): void {
+    const operation = this.window.operations.get(seq);
+    if (operation === undefined && seq < this.window.next) return;
+    if (!operation?.reported) throw new RangeError(`take ${seq} on ${this.port} has not been answered`);
+    this.window.release(seq);
+    this.#progressed();
+  }
+
+  /** Each operation is left with no time, so the cancellation outlives a failover. */
+  cancel(): void {
+    const nowMs = performance.now();
+    for (const operation of this.window.operations.values()) {
+      if (operation.word !== undefined) continue;
+      operation.deadlineMs = Math.min(operation.deadlineMs, nowMs);
+      operation.giveUpAtMs = Math.min(operation.giveUpAtMs, nowMs + GRACE_MS);
+      operation.inherited = false;
+      this.#hasTimeouts = this.#cancelWanted = true;
+    }
+    this.#flushSoon();
+  }
+
+  async saveDone(): Promise<void> {
+    if (this.failure) throw this.failure;
+    this.#flushSoon();
+    await this.#done.whenSaved();
+  }
+
+  async close(): Promise<void> {
+    if (!this.isClosing && !this.failure) {
+      this.#closingSince = this.#ticks;
+      this.#refuseBacklog(Infinity, () => this.#closed());
+      this.#done.sendAgain();
+      this.cancel();
+    }
+    while (!this.failure) await this.changed();
+  }
+
+  onOpened(opened: Opened): void {
+    if (opened.isPutPort !== this.#puts) {
+      const advice = this.#puts ? "is an output: take from it" : "is an input: put to it";
+      this.end(new TidelockError("WRONG_DIRECTION", `${this.port} ${advice}`));
+      return;
+    }
+    if (this.atOpen === undefined) {
+      const { keepOutcomes, startingAt } = this.settings;
+      this.atOpen = opened;
+      const resumeAt = this.#puts || keepOutcomes ? toNumber(opened.nextSeq) : toNumber(opened.done) + 1;
+      this.window.startAt(startingAt ?? resumeAt);
+      if (!keepOutcomes) this.#done.firstSeq = this.window.first;
+    }
+    for (const operation of this.window.operations.values()) this.window.sendAgain(operation);
+    this.#done.sendAgain();
+    this.#backOffUntil = 0;
+    this.#cancelWanted = this.#forgetSent = false;
+    this.#flushSoon();
+  }
+
+  onResponse(response: Response): void {
+    try {
+      this.#apply(response);
+      this.#progressed();
+    } catch (error) {
+      if (!(error instanceof TidelockError)) throw error;
+      this.end(error);
+    }
+  }
+
+  onWritable(): void {
+    this.#flushSoon();
+  }
+
+  end(error: TidelockError): void {
+    if (this.failure) return;
+    this.failure = error;
+    clearInterval(this.#timer);
+    this.#link.stop();
+    this.answers.failAll(error);
+    this.#refuseBacklog(Infinity, () => error);
+    this.#done.fail(error);
+    this.#progressed();
+  }
+
+  #apply(response: Response): void {
+    for (const run of response.completed) {
+      this.#done.bytesTaken += this.answers.completed(run);
+      this.#backOffTicks = 0;
+    }
+    for (const answer of response.notCompleted) {
+      if (this.answers.notCompleted(answer, performance.now()) && this.#ticks >= this.#backOffUntil) {
+        this.#backOffTicks = Math.min(MAX_BACK_OFF_TICKS, this.#backOffTicks * 2 + 1);
+        this.#backOffUntil = this.#ticks + this.#backOffTicks;
+      }
+      this.#hasTimeouts = true;
+    }
+    this.#done.saved(toNumber(response.doneSaved));
+  }
+
+  #progressed(): void {
+    while (this.window.room() > 0) {
+      const operation = this.#backlog.shift();
+      if (operation === undefined) break;
+      this.window.add(operation);
+    }
+    if (this.window.unsent > 0 || this.isClosing || this.#done.isUrgent()) this.#flushSoon();
+    if (this.#watchers.length > 0) {
+      for (const watcher of this.#watchers.splice(0)) watcher();
+    }
+  }
+
+  #refuseBacklog(dueByMs: number, error: () => TidelockError): void {
+    const due = this.#backlog.extract((operation) => operation.deadlineMs <= dueByMs);
+    for (const operation of due) operation.caller?.(error());
+  }
+
+  #flushSoon(): void {
+    if (this.#flushDue) return;
+    this.#flushDue = true;
+    const { unsent, unsettled } = this.window;
+    if (unsent < unsettled && performance.now() - this.#sentAtMs < GATHER_MS) {
+      setTimeout(() => this.#flush(), GATHER_MS);
+    } else {
+      setImmediate(() => this.#flush());
+    }
+  }
+
+  #flush(): void {
+    this.#flushDue = false;
+    for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
+    const settled = this.window.unsettled === 0 && !this.#mayForget() && this.#done.isSaved();
+    if (this.isClosing && (settled || this.atOpen === undefined)) this.end(this.#closed());
+  }
+
+  #nextRequest(): Request | undefined {
+    if (this.#forgetSent || !this.#link.isWritable()) return undefined;
+    if (this.isClosing && this.#mayForget()) {
+      this.#forgetSent = true;
+      return { forget: true };
+    }
+    const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil;
+    if (!(sendOperations || this.#cancelWanted || this.#done.isUnsent())) return undefined;
+    const request: Request = {};
+    this.#done.addTo(request, this.isClosing);
+    if (this.#cancelWanted) {
+      // A request's cancel follows its operations, and must not catch those that came after the call.
+      this.#cancelWanted = false;
+      request.cancel = true;
+    } else if (sendOperations) {
+      this.#sentAtMs = performance.now();
+      this.window.fill(request, this.#sentAtMs);
+    }
+    return request;
+  }
+
+  #tick(): void {
+    const ticks = ++this.#ticks;
+    if (this.#hasTimeouts && ticks % EXPIRY_TICKS === 0) {
+      const nowMs = performance.now();
+      const full = `not sent: too many operations on ${this.port} are unanswered or unacknowledged`;
+      this.#refuseBacklog(nowMs, () => new TidelockError("TOO_MANY", full));
+      this.#hasTimeouts = this.answers.expire(nowMs, this.#link.trouble()) || this.#backlog.length > 0;
+    }
+    if (ticks === this.#backOffUntil || (ticks % LAZY_DONE_TICKS === 0 && this.#done.isUnsent())) this.#flushSoon();
+    const { addresses, connectTimeoutMs } = this.#servers.settings;
+    if (this.atOpen === undefined && ticks * TICK_MS > connectTimeoutMs) {
+      this.end(new TidelockError("UNREACHABLE", `cannot open ${this.port} at ${addresses}: ${this.#link.trouble()}`));
+    } else if (ticks - (this.#closingSince ?? ticks) > CLOSE_TICKS) {
+      this.end(new TidelockError("CLOSED", `closed before the outcome was known: ${this.#link.trouble()}`));
+    } else {
+      this.#link.tick(this.window.unsettled > 0 || this.isClosing || this.#done.isAwaited());
+    }
+  }
+
+  /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
+  #mayForget(): boolean {
+    return this.settings.forgetOnClose && this.window.operations.size === 0;
+  }
+
+  #closed(): TidelockError {
+    return new TidelockError("CLOSED", `the session on ${this.port} is closed`);
+  }
+}

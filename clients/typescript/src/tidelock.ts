@@ -1,0 +1,51 @@
+import { TidelockError } from "./errors.js";
+import { type ClusterOptions, ClusterSettings, type SessionOptions, SessionSettings } from "./options.js";
+import { Reader, Writer } from "./ports.js";
+import { Servers } from "./servers.js";
+import { Session } from "./session.js";
+
+/** Describes a cluster; nothing is dialled yet. */
+export function connect(options: ClusterOptions = {}): Tidelock {
+  return new Tidelock(options);
+}
+
+/** A connection to a cluster. It dials servers as its sessions need them. */
+export class Tidelock {
+  readonly #servers: Servers;
+  #sessions: Session[] = [];
+  #closed = false;
+
+  constructor(options: ClusterOptions) {
+    this.#servers = new Servers(new ClusterSettings(options));
+  }
+
+  /** Opens CONNECTOR/PORT for puts. */
+  async writer(port: string, options: SessionOptions = {}): Promise<Writer> {
+    return new Writer(await this.#open(port, options, true));
+  }
+
+  /** Opens CONNECTOR/PORT for takes. Without a `client`, a crash strands the items that it had not handled. */
+  async reader(port: string, options: SessionOptions = {}): Promise<Reader> {
+    return new Reader(await this.#open(port, options, false));
+  }
+
+  /** Closes every session that is still open, and then the sockets. */
+  async close(): Promise<void> {
+    this.#closed = true;
+    await Promise.all(this.#sessions.map((session) => session.close()));
+    this.#servers.close();
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  async #open(port: string, options: SessionOptions, puts: boolean): Promise<Session> {
+    if (this.#closed) throw new TidelockError("CLOSED", "the connection is closed");
+    const session = new Session(this.#servers, port, new SessionSettings(options), puts);
+    this.#sessions = [...this.#sessions.filter((other) => !other.failure), session];
+    while (!session.atOpen && !session.failure) await session.changed();
+    session.requireOpen();
+    return session;
+  }
+}

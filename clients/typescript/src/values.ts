@@ -1,0 +1,74 @@
+import { TidelockError } from "./errors.js";
+
+export const MAX_VALUE_BYTES = 2 << 20;
+
+/** A value as it travels: a UTF-8 JSON text, or any bytes if `opaque`. It arrives as it was sent. */
+export class Payload {
+  /** The bytes are not copied, and must not change while their put is unanswered. */
+  constructor(
+    readonly bytes: Uint8Array,
+    readonly opaque: boolean,
+  ) {}
+
+  /** A value that is JSON text already. */
+  static json(text: string): Payload {
+    return new Payload(Buffer.from(text), false);
+  }
+
+  text(): string {
+    return Buffer.from(this.bytes.buffer, this.bytes.byteOffset, this.bytes.length).toString();
+  }
+
+  parse(): unknown {
+    return JSON.parse(this.text());
+  }
+}
+
+export function toPayload(value: unknown): Payload {
+  const payload = value instanceof Payload ? value : encode(value);
+  const size = payload.bytes.length;
+  if (size > MAX_VALUE_BYTES) {
+    throw new TidelockError("TOO_LARGE", `the value has ${size} bytes, and the limit is ${MAX_VALUE_BYTES}`);
+  }
+  return payload;
+}
+
+function encode(value: unknown): Payload {
+  // A repeat must carry the same bytes, whatever the caller does to its array meanwhile.
+  if (value instanceof Uint8Array) return new Payload(Buffer.from(value), true);
+  const text: string | undefined = JSON.stringify(value);
+  if (text === undefined) throw new TypeError(`a value of type ${typeof value} has no JSON form`);
+  return Payload.json(text);
+}
+
+/** The step is saved. */
+export interface Completed {
+  readonly outcome: "completed";
+  readonly seq: number;
+  /** The step's id as HTTP and histories show it. */
+  readonly stepId: string;
+  /** Whether the step crossed a cut. */
+  readonly negotiated: boolean;
+}
+
+/** A completed take. */
+export interface Taken extends Completed {
+  readonly item: Payload;
+}
+
+/** The operation did not happen and never will. */
+export interface Refused {
+  readonly outcome: "refused";
+  readonly seq: number;
+  readonly reason: string;
+}
+
+/** The timeout passed while the cluster could not be asked or the step was in doubt. It may yet complete. */
+export interface Unknown {
+  readonly outcome: "unknown";
+  readonly seq: number;
+  readonly reason: string;
+}
+
+export type Outcome = Completed | Refused | Unknown;
+export type TakeOutcome = Taken | Refused | Unknown;
