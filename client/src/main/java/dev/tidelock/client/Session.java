@@ -354,11 +354,11 @@ final class Session implements Link.Listener {
                 blockedCallers--;
             }
         }
-        if (failure != null) {
-            throw new TidelockException(failure.code(), String.valueOf(failure.getMessage()));
-        }
         if (isClosing()) {
             throw closed();
+        }
+        if (failure != null) {
+            throw new TidelockException(failure.code(), String.valueOf(failure.getMessage()));
         }
     }
 
