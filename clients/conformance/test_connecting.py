@@ -1,7 +1,11 @@
 """TLS, tokens and finding the leader."""
 
+import socket
+import ssl
+from contextlib import suppress
+
 from cluster import Cluster
-from driver import DRIVERS, Driver, as_json
+from driver import DRIVERS, PATIENCE_SECONDS, Driver, as_json
 from suite import Case, for_each_client
 
 
@@ -41,6 +45,26 @@ class Connecting(Case):
             for driver in self.drivers:
                 with self.subTest(driver.language, authority=authority), self.rejects("UNREACHABLE: cannot open"):
                     driver.receive()
+
+    def test_a_certificate_must_name_the_host(self) -> None:
+        """A stand-in server has a real server's certificate, which names 127.0.0.1 but not 127.0.0.2."""
+        keys = self.cluster.folder / "tidelock-credentials/servers/a"
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(keys / "server.pem", keys / "server.key")
+        tls.set_alpn_protocols(["h2"])
+        for driver in self.drivers:
+            for host in ("127.0.0.1", "127.0.0.2"):
+                with self.subTest(driver.language, host=host), socket.create_server((host, 0)) as listener:
+                    listener.settimeout(PATIENCE_SECONDS)
+                    self.cluster.connect(driver, cluster=f"{host}:{listener.getsockname()[1]}", connectTimeoutMs=500)
+                    driver.send("open", session="stand-in", kind="writer", port="lanes/in[1]")
+                    heard = b""
+                    with listener.accept()[0] as plain, suppress(ssl.SSLError, ConnectionError):
+                        with tls.wrap_socket(plain, server_side=True) as secured:
+                            heard = secured.recv(3)
+                    with self.rejects("UNREACHABLE"):
+                        driver.receive()
+                    self.assertEqual(heard, b"PRI" if host == "127.0.0.1" else b"")
 
     @for_each_client
     def test_an_authority_that_is_no_certificate_is_named(self, driver: Driver) -> None:

@@ -1,3 +1,5 @@
+import { isIP } from "node:net";
+import { checkServerIdentity } from "node:tls";
 import { type ChannelOptions, Client, type ClientDuplexStream, credentials, Metadata } from "@grpc/grpc-js";
 import type { ClusterSettings } from "./options.js";
 import { decode, encode, type Request, type Response } from "./wire.js";
@@ -15,6 +17,19 @@ const CHANNEL_OPTIONS: ChannelOptions = {
 };
 
 export type Call = ClientDuplexStream<Request, Response>;
+
+function dial(address: string, authorityPem: Buffer | undefined): Client {
+  const target = `dns:${address}`;
+  if (authorityPem === undefined) return new Client(target, credentials.createInsecure(), CHANNEL_OPTIONS);
+  // gRPC would send an IP address as the TLS server name, which Node deprecates. A stand-in goes there instead, and
+  // the certificate is still checked against the host that was dialled.
+  const host = address.slice(0, address.lastIndexOf(":")).replace(/^\[|\]$/g, "");
+  const security = credentials.createSsl(authorityPem, null, null, {
+    checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+  });
+  const standIn = isIP(host) ? { "grpc.ssl_target_name_override": "tidelock.invalid" } : {};
+  return new Client(target, security, { ...CHANNEL_OPTIONS, ...standIn });
+}
 
 /** The servers that one connection knows of, its channels to them, and which of them have been failing. */
 export class Servers {
@@ -55,8 +70,7 @@ export class Servers {
     const { authorityPem, token } = this.settings;
     let channel = this.#channels.get(address);
     if (channel === undefined) {
-      const security = authorityPem ? credentials.createSsl(authorityPem) : credentials.createInsecure();
-      channel = new Client(`dns:${address}`, security, CHANNEL_OPTIONS);
+      channel = dial(address, authorityPem);
       this.#channels.set(address, channel);
     }
     const headers = new Metadata();

@@ -72,8 +72,8 @@ export class Session implements Listener {
   }
 
   requireOpen(): void {
-    if (this.failure) throw this.failure;
     if (this.isClosing) throw this.#closed();
+    if (this.failure) throw this.failure;
   }
 
   submit(operation: Operation): void {

@@ -56,10 +56,10 @@ class Session:
         self._timer = self._loop.call_later(TICK_SECONDS, self._tick)
 
     def require_open(self) -> None:
-        if self.failure is not None:
-            raise TidelockError(self.failure.code, self.failure.message)
         if self.closing_since is not None:
             raise self._closed()
+        if self.failure is not None:
+            raise TidelockError(self.failure.code, self.failure.message)
 
     def submit(self, operation: Operation, new_promise: Callable[[], Promise]) -> Promise | None:
         """Returns None if the operation fits the window, and otherwise the promise of its admission."""
