@@ -1,10 +1,12 @@
 """What the client decides by itself. The conformance suite covers all that needs a cluster."""
 
 import pickle
+import threading
 import unittest
+from concurrent import futures
 
 import tidelock
-from tidelock import Code, Payload, TidelockError
+from tidelock import Code, Payload, Pending, TidelockError
 from tidelock._values import to_payload
 
 
@@ -32,3 +34,15 @@ class Local(unittest.TestCase):
     def test_an_error_can_cross_to_another_process(self) -> None:
         error = pickle.loads(pickle.dumps(TidelockError(Code.GONE, "too late")))
         self.assertEqual((error.code, str(error)), (Code.GONE, "too late"))
+
+    def test_a_pending_result_reaches_early_and_late_callers(self) -> None:
+        early: Pending[int] = Pending()
+        self.assertRaises(futures.TimeoutError, early.result, 0)
+        self.assertFalse(early.future().cancel())
+        threading.Timer(0.01, early.set_result, [7]).start()
+        self.assertEqual(early.result(), 7)
+
+        late: Pending[int] = Pending()
+        late.set_exception(TidelockError(Code.GONE, "too late"))
+        self.assertRaises(TidelockError, late.result)
+        self.assertIsInstance(late.future().exception(0), TidelockError)

@@ -2,6 +2,7 @@
 
 from tidelock._blocking import Reader, Tidelock, Writer, connect
 from tidelock._errors import Code, TidelockError
+from tidelock._threads import Pending
 from tidelock._values import MAX_VALUE_BYTES, Completed, Outcome, Payload, Refused, Unknown
 
 __all__ = [
@@ -10,6 +11,7 @@ __all__ = [
     "Completed",
     "Outcome",
     "Payload",
+    "Pending",
     "Reader",
     "Refused",
     "Tidelock",

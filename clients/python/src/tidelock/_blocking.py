@@ -1,60 +1,28 @@
-"""The blocking client, safe to use from any thread. One daemon thread runs the loop for all of its connections."""
+"""The blocking client, safe to use from any thread."""
 
-import asyncio
-import threading
-from collections.abc import Coroutine, Sequence
-from concurrent.futures import Future
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import TypeVar, cast
 
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter
+from tidelock._threads import NETWORK, Pending
 from tidelock._values import Completed, Outcome
 from tidelock._window import Operation, Promise
 
-_Result = TypeVar("_Result")
 _Self = TypeVar("_Self", bound="_Blocking")
-
-
-class _Network:
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._loop: asyncio.AbstractEventLoop | None = None
-        self._thread: threading.Thread | None = None
-
-    def run(self, work: Coroutine[None, None, _Result]) -> _Result:
-        with self._lock:
-            if self._loop is None:
-                self._loop = asyncio.new_event_loop()
-                self._thread = threading.Thread(target=self._loop.run_forever, name="tidelock", daemon=True)
-                self._thread.start()
-        return self.wait(asyncio.run_coroutine_threadsafe(work, self._loop))
-
-    def wait(self, future: Future[_Result]) -> _Result:
-        if threading.current_thread() is self._thread:
-            raise RuntimeError("a future's callback runs on the network thread, and must not wait for the cluster")
-        return future.result()
-
-
-_NETWORK = _Network()
-
-
-class _Started(Future[Any]):
-    def cancel(self) -> bool:
-        """An operation that may have been sent cannot be called back."""
-        return False
 
 
 class _Blocking(PortSession):
     def save_done(self) -> None:
         """Returns once the cluster has saved done for all that has been acknowledged so far."""
-        saved = _Started()
+        saved: Pending[None] = Pending()
         self._session.save_done(saved)
-        _NETWORK.wait(saved)
+        saved.result()
 
     def close(self) -> None:
         """Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds."""
-        _NETWORK.run(self._session.close())
+        NETWORK.run(self._session.close())
 
     def __enter__(self: _Self) -> _Self:
         return self
@@ -64,7 +32,7 @@ class _Blocking(PortSession):
 
     def _wait(self, operation: Operation, promise: Promise) -> None:
         try:
-            _NETWORK.wait(cast(_Started, promise))
+            cast("Pending[object]", promise).result()
         except (KeyboardInterrupt, RuntimeError):
             self._session.withdraw(operation)
             raise
@@ -75,11 +43,12 @@ class Writer(PortWriter, _Blocking):
 
     def put(self, value: object, timeout: float | None = None) -> Outcome:
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
-        return _NETWORK.wait(self.submit(value, timeout))
+        NETWORK.refuse_to_block()
+        return self.submit(value, timeout).result()
 
-    def submit(self, value: object, timeout: float | None = None) -> Future[Outcome]:
+    def submit(self, value: object, timeout: float | None = None) -> Pending[Outcome]:
         """Starts a put, waiting only for room in the window."""
-        outcome = _Started()
+        outcome: Pending[Outcome] = Pending()
         operation, admission = self._start(value, timeout, outcome)
         if admission is not None:
             self._wait(operation, admission)
@@ -87,9 +56,9 @@ class Writer(PortWriter, _Blocking):
 
     def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
         """Waits again for a put whose outcome was unknown. Putting the value again could double it."""
-        outcome: Future[Outcome] = _Started()
+        outcome: Pending[Outcome] = Pending()
         self._repeat(seq, timeout, outcome)
-        return _NETWORK.wait(outcome)
+        return outcome.result()
 
 
 class Reader(PortReader, _Blocking):
@@ -97,7 +66,7 @@ class Reader(PortReader, _Blocking):
 
     def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is interrupted, the next take gets its item."""
-        outcome: Future[Outcome] = _Started()
+        outcome: Pending[Outcome] = Pending()
         operation, admission = self._start(timeout, outcome)
         if admission is not None:
             self._wait(operation, admission)
@@ -111,7 +80,7 @@ class Reader(PortReader, _Blocking):
         while (found := self._poll()) is not None:
             if isinstance(found, Completed):
                 return found
-            _NETWORK.wait(cast(_Started, found))
+            cast("Pending[None]", found).result()
         raise StopIteration
 
 
@@ -137,7 +106,7 @@ class Tidelock:
         that the cluster has seen get their first outcomes. `keep_outcomes` never says done, and ends no other session.
         """
         options = SessionOptions(client, starting_at, window, keep_outcomes)
-        return Writer(_NETWORK.run(self._connection.open(port, options, puts=True)), _Started)
+        return Writer(NETWORK.run(self._connection.open(port, options, puts=True)), Pending)
 
     def reader(
         self,
@@ -150,11 +119,11 @@ class Tidelock:
     ) -> Reader:
         """Opens CONNECTOR/PORT for takes, like `writer`. A named reader first gets its unacknowledged items again."""
         options = SessionOptions(client, starting_at, window, keep_outcomes)
-        return Reader(_NETWORK.run(self._connection.open(port, options, puts=False)), _Started)
+        return Reader(NETWORK.run(self._connection.open(port, options, puts=False)), Pending)
 
     def close(self) -> None:
         """Closes every session that is still open, and then the sockets."""
-        _NETWORK.run(self._connection.close())
+        NETWORK.run(self._connection.close())
 
     def __enter__(self) -> "Tidelock":
         return self

@@ -1,0 +1,87 @@
+"""The daemon thread that runs the loop for all blocking connections, and how other threads wait for it."""
+
+import asyncio
+import threading
+from collections.abc import Coroutine
+from concurrent.futures import Future
+from typing import Any, Generic, TypeVar
+
+_Result = TypeVar("_Result")
+
+_UNSETTLED = object()
+_SETTLING = threading.Lock()
+
+
+class _Network:
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._thread: threading.Thread | None = None
+
+    def run(self, work: Coroutine[None, None, _Result]) -> _Result:
+        self.refuse_to_block()
+        with self._lock:
+            if self._loop is None:
+                self._loop = asyncio.new_event_loop()
+                self._thread = threading.Thread(target=self._loop.run_forever, name="tidelock", daemon=True)
+                self._thread.start()
+        return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+
+    def refuse_to_block(self) -> None:
+        if threading.current_thread() is self._thread:
+            raise RuntimeError("a future's callback runs on the network thread, and must not wait for the cluster")
+
+
+NETWORK = _Network()
+
+
+class Pending(Generic[_Result]):
+    """The result of an operation that has been started.
+
+    A standard future costs more than all the rest of a put, so one is made only for a caller who has to wait or asks.
+    """
+
+    __slots__ = ("_word", "_future")
+
+    def __init__(self) -> None:
+        self._word: Any = _UNSETTLED
+        self._future: Future[_Result] | None = None
+
+    def done(self) -> bool:
+        return self._word is not _UNSETTLED
+
+    def result(self, timeout: float | None = None) -> _Result:
+        """Waits for the result. This timeout only ends the wait, with a future's `TimeoutError`."""
+        if self._word is _UNSETTLED:
+            NETWORK.refuse_to_block()
+            return self.future().result(timeout)
+        if isinstance(self._word, BaseException):
+            raise self._word
+        result: _Result = self._word
+        return result
+
+    def future(self) -> Future[_Result]:
+        """The same as a standard future, which cannot be cancelled. Its callbacks run on the network thread."""
+        with _SETTLING:
+            if self._future is None:
+                self._future = Future()
+                self._future.set_running_or_notify_cancel()
+                if self._word is not _UNSETTLED:
+                    self._pass_on(self._future)
+            return self._future
+
+    def set_result(self, word: object, /) -> None:
+        """For the client's own use."""
+        with _SETTLING:
+            self._word = word
+            future = self._future
+        if future is not None:
+            self._pass_on(future)
+
+    set_exception = set_result
+
+    def _pass_on(self, future: Future[_Result]) -> None:
+        if isinstance(self._word, BaseException):
+            future.set_exception(self._word)
+        else:
+            future.set_result(self._word)
