@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says what keeps an end from flowing. It searches for a step through the end, supposes ready whatever stopped the
- * search, and searches again, so that it names everything that is missing and not just the first.
+ * search, and searches again, so that it names everything that is missing and not just the first. An item that has not
+ * been put yet can always flow by failing a filter, so whatever keeps it from passing one is named too.
  */
 final class Explainer implements View {
     private static final int MAX_ROUNDS = 64;
@@ -55,22 +56,62 @@ final class Explainer implements View {
         List<Obstacle> obstacles = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS; round++) {
             if (searchThrough(end)) {
-                return obstacles.isEmpty() ? objections() : obstacles;
+                List<Obstacle> found = obstacles.isEmpty() ? new ArrayList<>(objections()) : obstacles;
+                found.addAll(behindFilters(end));
+                return found.stream().distinct().toList();
             }
-            int before = obstacles.size();
-            IntSet reads = search.colouring.reads;
-            for (int i = 0; i < reads.size(); i++) {
-                if (!usable(reads.get(i))) {
-                    supposed.add(reads.get(i));
-                    obstacles.add(obstacle(reads.get(i)));
-                }
-            }
-            if (obstacles.size() == before) {
+            if (!supposeWhatWasMissing(obstacles)) {
                 obstacles.add(structure(deadEnd()));
                 break;
             }
         }
         return obstacles;
+    }
+
+    /** Supposes ready every terminal that turned the last search back, and returns whether there was one. */
+    private boolean supposeWhatWasMissing(List<Obstacle> missing) {
+        int before = missing.size();
+        IntSet reads = search.colouring.reads;
+        for (int i = 0; i < reads.size(); i++) {
+            int atom = reads.get(i);
+            if (atom < circuit.terminals && !usable(atom)) {
+                supposed.add(atom);
+                missing.add(obstacle(atom));
+            }
+        }
+        return missing.size() > before;
+    }
+
+    /** Goes on from a candidate. A terminal counts only if an unknown item gets further once it is supposed ready. */
+    private List<Obstacle> behindFilters(int end) {
+        List<Obstacle> suspects = new ArrayList<>();
+        int proven = 0;
+        int passed = guesses(Colouring.PASS);
+        for (int round = 0; round < MAX_ROUNDS && guesses(Colouring.LOSE) > 0; round++) {
+            if (!supposeWhatWasMissing(suspects) || !searchThrough(end)) {
+                return suspects.subList(0, proven);
+            }
+            if (guesses(Colouring.PASS) > passed) {
+                passed = guesses(Colouring.PASS);
+                proven = suspects.size();
+            }
+        }
+        // Out of rounds, the suspects are the start of a longer list.
+        return guesses(Colouring.LOSE) > 0 ? suspects : suspects.subList(0, proven);
+    }
+
+    /** How many expressions the candidate gives this mode without knowing their item. */
+    private int guesses(int mode) {
+        Colouring candidate = search.colouring;
+        int count = 0;
+        for (int atom = circuit.terminals; atom < circuit.atoms; atom++) {
+            if ((circuit.kind[atom] == Kind.FILTER || circuit.kind[atom] == Kind.TRANSFORMER)
+                    && candidate.mode[atom] == mode
+                    && View.unknown(candidate.value(circuit.firstNode(atom)))) {
+                count++;
+            }
+        }
+        return count;
     }
 
     private boolean searchThrough(int end) {

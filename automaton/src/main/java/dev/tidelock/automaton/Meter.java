@@ -92,12 +92,13 @@ final class Meter implements CelEvaluationListener {
 
     /** A search costs the product of its operands' sizes, so it is charged before it begins. */
     private long searchCost(CelExpr.CelCall search) {
- String sought = text(search.args().getLast());
+        String sought = text(search.args().getLast());
         long length = text(subject(search)).length();
         if (search.function().equals("contains")) {
             return length * sought.length() / COMPARISONS_PER_UNIT;
         }
-        int instructions = Math.min(Expressions.MAX_REGEX_INSTRUCTIONS, sought.contains("{") ? Integer.MAX_VALUE : sought.length());
+        int instructions = Math.min(
+                Expressions.MAX_REGEX_INSTRUCTIONS, sought.contains("{") ? Integer.MAX_VALUE : sought.length());
         return length * instructions / REGEX_STEPS_PER_UNIT;
     }
 

@@ -42,6 +42,29 @@ class AutomatonTest {
     }
 
     @Test
+    void anItemNotYetPutWaitsForTheReadersBehindItsFilters() {
+        rig.add(new Primitive.Filter("value > 0"), "a", "x").add(new Primitive.Filter("value <= 0"), "a", "x");
+        rig.add(new Primitive.Filter("value > 5"), "x", "y").add(new Primitive.Filter("value <= 5"), "x", "y");
+        rig.add(SYNC, "y", "b").add(SYNC, "y", "c").ports("a", "b c");
+        assertThat(rig.explain("a")).containsExactlyInAnyOrder("b", "c");
+        assertThat(rig.request("b").explain("a")).containsExactly("c");
+        assertThat(rig.request("c").explain("a")).isEmpty();
+    }
+
+    @Test
+    void aReaderThatAnItemCanDoWithoutIsNoCause() {
+        rig.add(new Primitive.Filter("value > 0"), "a", "x").add(new Primitive.Filter("value <= 0"), "a", "x");
+        rig.add(ROUTER, "x", "b c").add(LOSSY, "x", "d").ports("a", "b c d");
+        assertThat(rig.request("c").explain("a")).isEmpty();
+    }
+
+    @Test
+    void aWaitingItemThatItsFilterDropsNeedsNoReader() {
+        rig.add(new Primitive.Filter("value > 0"), "a", "b").ports("a", "b");
+        assertThat(rig.put("a", "0").explain("a")).isEmpty();
+    }
+
+    @Test
     void writersAreServedLongestWaitingFirst() {
         rig.add(SYNC, "a", "o").add(SYNC, "b", "o").add(SYNC, "c", "o").ports("a b c", "o");
         assertThat(rig.request("b c a b").fire()).isEqualTo("idle");

@@ -28,6 +28,8 @@ public record Explanation(int askShard, List<Cause> causes) {
         /** The end holds as many bytes as it may. */
         OVER_LIMIT,
         UNREACHABLE,
+        /** This half of a split buffer does not hear the other. Only its own shard knows. */
+        HALF_CUT_OFF,
         STRUCTURE
     }
 }

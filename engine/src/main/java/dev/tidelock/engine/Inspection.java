@@ -37,6 +37,9 @@ final class Inspection {
                 if (isObstructed(end)) {
                     causes.add(cause(end));
                 }
+                if (end instanceof BufferEnd own && own.half != null && !region.context.links.isUp(own.half.peer)) {
+                    causes.add(new Explanation.Cause(Explanation.Kind.HALF_CUT_OFF, shard, name));
+                }
                 view.automaton.explain(end.viewIndex).forEach(obstacle -> causes.add(cause(view, shard, obstacle)));
             }
         }

@@ -89,7 +89,8 @@ final class Inquiry {
                     new Queries.WhyOf(new Queries.PartOf(shard, layout.id()), end.place(), end.kind(), end.name());
             try {
                 Explanation answer = leaderCalls.call(shard, Queries.WHY, question, ASK_PATIENCE);
-                known = new LinkedHashSet<>(answer.causes());
+                known.removeIf(cause -> cause.kind() != Explanation.Kind.HALF_CUT_OFF);
+                known.addAll(answer.causes());
                 shard = answer.askShard();
             } catch (ClusterException e) {
                 known.add(new Explanation.Cause(Explanation.Kind.UNREACHABLE, shard, ""));
@@ -133,6 +134,12 @@ final class Inquiry {
             case IN_DOUBT -> saying.apply(name + " is held by a step that has not been decided");
             case OVER_LIMIT -> saying.apply(name + " holds as many bytes as it may, until items are taken and done");
             case STRUCTURE -> saying.apply(name);
+            case HALF_CUT_OFF ->
+                new Why.Cause(
+                        "unreachable",
+                        "shard " + cause.shard(),
+                        server,
+                        "the far half of buffer " + name + " is cut off from the near one");
             case UNREACHABLE -> unreachable(cause.shard(), census);
         };
     }

@@ -36,6 +36,10 @@ final class Link {
         this.frameDueNanos = nowNanos;
     }
 
+    boolean isUp() {
+        return up;
+    }
+
     long dueNanos() {
         return frameDueNanos;
     }

@@ -59,6 +59,11 @@ public final class Links {
         }
     }
 
+    public boolean isUp(int peer) {
+        Link link = links.get(peer);
+        return link != null && link.isUp();
+    }
+
     public void receive(ByteString frame) {
         inbox.add(frame);
     }
