@@ -18,6 +18,7 @@ final class History implements AutoCloseable {
     private final Path file;
     private final OutputStream out;
     private @Nullable IOException failure;
+    private volatile boolean drained;
 
     History(Path file) {
         this.file = file;
@@ -26,6 +27,11 @@ final class History implements AutoCloseable {
         } catch (IOException e) {
             throw cannotWrite(e);
         }
+    }
+
+    /** From now on refusals are marked, which tells a checker that an item still missing is lost and not just late. */
+    void noteDrained() {
+        drained = true;
     }
 
     /** One client's lines. */
@@ -48,7 +54,8 @@ final class History implements AutoCloseable {
                     line.append(",\"outcome\":\"completed\",\"step\":\"")
                             .append(completed.stepId())
                             .append('"');
-                case Outcome.Refused _ -> line.append(",\"outcome\":\"refused\"");
+                case Outcome.Refused _ ->
+                    line.append(",\"outcome\":\"refused\"").append(drained ? ",\"drained\":true" : "");
                 case Outcome.Unknown _ -> line.append(",\"outcome\":\"unknown\"");
             }
             if (value != null) {

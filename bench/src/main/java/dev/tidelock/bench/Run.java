@@ -73,6 +73,9 @@ final class Run {
                             actors,
                             timeline)
                     .await();
+            if (history != null && results.drained) {
+                history.noteDrained();
+            }
         } finally {
             all(Actor::closeWriter);
             all(Actor::close);

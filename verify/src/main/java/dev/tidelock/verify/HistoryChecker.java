@@ -3,6 +3,8 @@ package dev.tidelock.verify;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
@@ -14,9 +16,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -35,7 +39,15 @@ public final class HistoryChecker {
 
     private static final long SPARE_WORK = 2_000_000;
 
+    private record Reader(String port, String client) {
+        static Reader of(Call call) {
+            return new Reader(call.port(), call.client());
+        }
+    }
+
     private final Map<String, Connector> connectors;
+    private final SetMultimap<String, Reader> readersByConnector = HashMultimap.create();
+    private final Set<Reader> drainedReaders = new HashSet<>();
     private final Map<String, Recording> recordings = new TreeMap<>();
     private final Map<String, Firing> firings = new HashMap<>();
     private long arrivalBoundNs = DEFAULT_ARRIVAL_BOUND.toNanos();
@@ -85,12 +97,13 @@ public final class HistoryChecker {
     }
 
     /**
-     * Adds the calls in a JSON Lines file.
+     * Adds the calls in a JSON Lines file. A connector counts as {@link #drained} if each of its readers has a line that
+     * says so.
      *
      * @throws IllegalArgumentException with file, line and cause, if a line is not a call to a known port
      */
     public void read(Path file) throws IOException {
-        HistoryFile.read(file, this::add);
+        HistoryFile.read(file, this::add, call -> drainedReaders.add(Reader.of(call)));
     }
 
     /**
@@ -119,6 +132,9 @@ public final class HistoryChecker {
                 op,
                 call,
                 completed ? firings.computeIfAbsent(call.step(), id -> new Firing(id, firings.size())) : null);
+        if (call.op() == Operation.TAKE) {
+            readersByConnector.put(name, Reader.of(call));
+        }
         calls++;
     }
 
@@ -141,10 +157,12 @@ public final class HistoryChecker {
     /** Each stage runs only if the ones before it found nothing, as it would find the same faults and say less. */
     private Findings check(Recording recording) {
         Report report = recording.report;
+        Set<Reader> readers = readersByConnector.get(recording.name);
+        boolean emptied = drained || (!readers.isEmpty() && drainedReaders.containsAll(readers));
         recording.checkRecords();
-        Optional<LiveChecker> replayed = report.findings().clean() ? Replay.of(recording, drained) : Optional.empty();
+        Optional<LiveChecker> replayed = report.findings().clean() ? Replay.of(recording, emptied) : Optional.empty();
         if (replayed.isPresent() && report.findings().clean()) {
-            replayed.get().finish(drained).violations().forEach(report::add);
+            replayed.get().finish(emptied).violations().forEach(report::add);
         }
         if (report.findings().clean()) {
             search(recording);

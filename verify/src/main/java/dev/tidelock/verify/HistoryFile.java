@@ -30,13 +30,19 @@ final class HistoryFile {
 
     private HistoryFile() {}
 
-    static void read(Path file, Consumer<Call> sink) throws IOException {
+    /** A line that is marked {@code drained} goes to both consumers. */
+    static void read(Path file, Consumer<Call> sink, Consumer<Call> drained) throws IOException {
         try (JsonParser parser = READER.createParser(file.toFile())) {
             int line = 1;
             try {
                 while (parser.nextToken() != null) {
                     line = parser.currentTokenLocation().getLineNr();
-                    sink.accept(call(READER.readTree(parser)));
+                    JsonNode fields = READER.readTree(parser);
+                    Call call = call(fields);
+                    sink.accept(call);
+                    if (fields.path("drained").booleanValue()) {
+                        drained.accept(call);
+                    }
                     line++;
                 }
             } catch (JsonProcessingException e) {

@@ -7,10 +7,12 @@ import dev.tidelock.verify.HistoryChecker;
 import dev.tidelock.verify.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -29,6 +31,24 @@ final class VerifyCommand implements Callable<Integer> {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "HISTORY", description = "All of the run's histories.")
     List<Path> histories;
 
+    @Option(
+            names = "--fresh",
+            description = "The connectors had never fired before, so their tokens were where they start.")
+    boolean fresh;
+
+    @Option(
+            names = "--drained",
+            description =
+                    "At the end the cluster was healthy and every reader waited until nothing more came, so a missing item is lost. Histories from bench say this themselves.")
+    boolean drained;
+
+    @Option(
+            names = "--arrival-bound",
+            paramLabel = "TIME",
+            description =
+                    "How long a request may have been on its way, when judging a lossy channel or a priority. Default: 2s")
+    Duration arrivalBound = HistoryChecker.DEFAULT_ARRIVAL_BOUND;
+
     @Mixin
     Output output;
 
@@ -36,7 +56,11 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Findings findings = check(workload, histories);
+        HistoryChecker checker = new HistoryChecker(Bench.connectors(workload))
+                .fresh(fresh)
+                .drained(drained)
+                .arrivalBound(arrivalBound);
+        Findings findings = check(checker, histories);
         output.report(new Result(findings.count(), findings.violations(), findings.undecided()), () -> {
             printDetails(findings);
             Output.line(Output.count(findings.count(), "violation"));
@@ -50,9 +74,8 @@ final class VerifyCommand implements Callable<Integer> {
         findings.undecided().forEach(open -> Output.line("undecided: " + open));
     }
 
-    static Findings check(Path workload, List<Path> histories) throws IOException {
+    static Findings check(HistoryChecker checker, List<Path> histories) throws IOException {
         try (var _ = Slow.saying("Checking")) {
-            HistoryChecker checker = new HistoryChecker(Bench.connectors(workload));
             for (Path history : histories) {
                 try {
                     checker.read(history);

@@ -70,6 +70,32 @@ class WorkloadsTest {
     }
 
     @Test
+    void verifyKnowsThatTheLastItemOfADrainedRunIsLost() throws IOException {
+        Path workload = Files.writeString(cluster.directory().resolve("last.yaml"), """
+                deploy: [{name: last, connector: "%s"}]
+                load: [{put: "last/in", share: 1.0}, {take: "last/out"}]
+                rate: 50
+                """.formatted(
+                        Installation.home().resolve("examples/queue.treo")));
+        Path history = cluster.directory().resolve("last.jsonl");
+        cli.ok("bench", workload, "--warmup=0", "--duration=1s", "--history", history);
+        cli.ok("verify", workload, history, "--fresh", "--arrival-bound=500ms");
+
+        String text = Files.readString(history);
+        String lastTake = text.lines()
+                .filter(line -> line.contains("last/out") && line.contains("completed"))
+                .toList()
+                .getLast();
+        String lost = text.replace(lastTake, lastTake.replaceFirst("\"completed\".*", "\"refused\"}"));
+        Files.writeString(history, lost);
+        assertThat(cli.run("verify", workload, history).exits(1).out()).contains("LOST");
+
+        Files.writeString(history, lost.replace(",\"drained\":true", ""));
+        assertThat(cli.run("verify", workload, history).out()).contains("0 violations");
+        cli.run("verify", workload, history, "--drained").exits(1);
+    }
+
+    @Test
     void twoProcessesShareARunAndTheirResultsMerge() throws IOException {
         Path workload = Files.writeString(cluster.directory().resolve("parts.yaml"), """
                 deploy: [{name: part, connector: "%s", copies: 4}]
