@@ -13,6 +13,18 @@ public record Connector(List<String> nodes, List<Port> ports, List<Channel> chan
     /** The take port that receives acknowledged items on which an expression failed. It is not in {@link #ports}. */
     public static final String DEAD_LETTER = "dead-letter";
 
+    /**
+     * The size that people are told. A router runs as one primitive, but counts as the plain channels that Reo builds it
+     * from: a sync and a drain, and for each output a lossy and two syncs.
+     */
+    public int plainChannelCount() {
+        return channels.stream()
+                .mapToInt(channel -> channel.primitive() instanceof Primitive.Router
+                        ? 2 + 3 * channel.outputs().size()
+                        : 1)
+                .sum();
+    }
+
     /** A put port is one more writer of its node, and a take port one more reader. */
     public record Port(String name, int node, Operation operation) {}
 

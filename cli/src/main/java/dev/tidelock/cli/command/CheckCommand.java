@@ -56,7 +56,7 @@ final class CheckCommand implements Callable<Integer> {
         Result result = new Result(
                 source.name(),
                 ports,
-                connector.channels().size(),
+                connector.plainChannelCount(),
                 plan.regions(),
                 plan.fragments(),
                 proven ? List.of(new Deadlock(found.path(), found.shortest(), found.state())) : List.of(),

@@ -97,7 +97,9 @@ final class StatusCommand implements Callable<Integer> {
             connector.name(),
             connector.state(),
             connector.ports().size(),
-            connector.fragments().size(),
+            connector.fragments().stream()
+                    .mapToInt(Status.FragmentStatus::count)
+                    .sum(),
             fills.size() < connector.buffers().size() ? buffered + " or more" : buffered,
             Output.some(servers, NAMES_SHOWN)
         };

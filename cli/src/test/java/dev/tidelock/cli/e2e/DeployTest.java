@@ -65,6 +65,31 @@ class DeployTest {
     }
 
     @Test
+    void statusListsHiddenFragmentsSinglyOnlyForTheConnectorAskedFor() {
+        int fragments = cli.ok("deploy", "examples/quaymark/dispatch.treo", "--json")
+                .json()
+                .path("fragments")
+                .asInt();
+        assertThat(cli.ok("status", "dispatch", "--json").json().at("/connectors/0/fragments"))
+                .hasSize(fragments);
+        JsonNode summary = cli.ok("status", "--json")
+                .json()
+                .path("connectors")
+                .valueStream()
+                .filter(connector -> connector.path("name").asText().equals("dispatch"))
+                .findFirst()
+                .orElseThrow()
+                .path("fragments");
+        assertThat(summary)
+                .filteredOn(fragment -> fragment.path("nodes").isEmpty())
+                .hasSize(1);
+        assertThat(summary.valueStream()
+                        .mapToInt(fragment -> fragment.path("count").asInt())
+                        .sum())
+                .isEqualTo(fragments);
+    }
+
+    @Test
     void rulesCutARegionAndStatusShowsWhere() throws IOException {
         Path rules = write("apart.yaml", "- {nodes: left, site: b}\n- {nodes: right, site: c}\n");
         cli.ok("deploy", "examples/rendezvous.treo", "--name", "apart", "--placement", rules);

@@ -40,6 +40,13 @@ class OfflineCommandsTest {
     }
 
     @Test
+    void aRouterCountsAsThePlainChannelsThatItStandsFor() {
+        JsonNode shape =
+                cli.ok("check", "examples/quaymark/berthing.treo", "--json").json();
+        assertThat(shape.path("channels").asInt()).isEqualTo(15 + (3 * 5 + 2));
+    }
+
+    @Test
     void checkFailsOnADeadlock() throws IOException {
         Path file = Files.writeString(folder.resolve("stuck.treo"), STUCK);
         assertThat(cli.run("check", file).exits(1).out()).containsIgnoringCase("deadlock");

@@ -94,7 +94,8 @@ public final class AdminDesk implements ClusterAdmin {
                         catalog.copies(Shard.CATALOG).stream())
                 .distinct()
                 .toList();
-        return Census.take(catalog, calls, servers, !deployments.isEmpty()).status(deployments);
+        return Census.take(catalog, calls, servers, !deployments.isEmpty())
+                .status(deployments, request.connector() != null);
     }
 
     @Override

@@ -54,7 +54,7 @@ final class Census {
                 catalog, calls.answers(servers, server -> calls.call(server, Queries.SURVEY, withFills, timeout)));
     }
 
-    Status.Reply status(List<Deployment> deployments) {
+    Status.Reply status(List<Deployment> deployments, boolean everyFragment) {
         Map<Integer, Status.ShardStatus> shards = new HashMap<>();
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
@@ -76,7 +76,9 @@ final class Census {
                 catalog.dataShards().stream()
                         .map(shard -> shards.get(shard.id()))
                         .toList(),
-                deployments.stream().map(this::status).toList());
+                deployments.stream()
+                        .map(deployment -> status(deployment, everyFragment))
+                        .toList());
     }
 
     /** The copies that answered, by server. */
@@ -152,7 +154,7 @@ final class Census {
         return needs;
     }
 
-    private Status.ConnectorStatus status(Deployment deployment) {
+    private Status.ConnectorStatus status(Deployment deployment, boolean everyFragment) {
         Layout layout = deployment.layout();
         List<Port> ports = layout.ports().entrySet().stream()
                 .filter(port -> !port.getKey().equals(Connector.DEAD_LETTER))
@@ -161,9 +163,11 @@ final class Census {
         Stream<Status.FragmentStatus> fragments = layout.fragments().stream().flatMap(alike -> {
             int shard = alike.shard();
             String server = leader(shard).orElse(null);
+            int count = everyFragment ? 1 : alike.regions().size();
             return alike.regions().stream()
-                    .map(region ->
-                            new Status.FragmentStatus(alike.nodes(), server, catalog.copies(shard), region, shard));
+                    .limit(everyFragment ? Long.MAX_VALUE : 1)
+                    .map(region -> new Status.FragmentStatus(
+                            alike.nodes(), server, catalog.copies(shard), region, shard, count));
         });
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
                 .map(buffer -> new Status.BufferStatus(

@@ -39,9 +39,16 @@ public record Status(@Nullable String connector) {
     public record ConnectorStatus(
             String name, String state, List<Port> ports, List<FragmentStatus> fragments, List<BufferStatus> buffers) {}
 
-    /** {@code nodes} are those of the main component; {@code server} is null while the shard has no leader. */
+    /**
+     * One fragment, or several on one shard that have only hidden nodes. Those are listed singly only if the request
+     * names their connector.
+     *
+     * @param nodes those of the main component
+     * @param server null while the shard has no leader
+     * @param region the first one, if {@code count} is above 1
+     */
     public record FragmentStatus(
-            List<String> nodes, @Nullable String server, List<String> copies, int region, int shard) {}
+            List<String> nodes, @Nullable String server, List<String> copies, int region, int shard, int count) {}
 
     /** {@code fill} is null if the buffer's shard did not answer. */
     public record BufferStatus(String name, @Nullable Long fill, int capacity) {}

@@ -43,7 +43,7 @@ final class Layouts {
         return new Layout(
                 id,
                 digest,
-                new Layout.Size(connector.channels().size(), plan.regions(), plan.fragments()),
+                new Layout.Size(connector.plainChannelCount(), plan.regions(), plan.fragments()),
                 plan.parts().stream().map(Layouts::part).toList(),
                 ports(connector, ends),
                 fragments(connector, plan),
