@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the automaton's steps into effects. A step that needs only free ends of this shard fires at once; any other
@@ -53,25 +52,11 @@ final class Planner {
             region.part.noteStep(region, servesPort);
             if (crossesCut || followsRound) {
                 join(view, chooseRound(view), crossesCut);
-                if (region.race != null) {
-                    return false;
-                }
             } else {
                 fire(view);
             }
         }
         return true;
-    }
-
-    /** Fires local steps, and stops at the first that needs a round. */
-    @Nullable
-    Round planUpToOneRound(View view) {
-        forgetOpenRounds();
-        boolean more = true;
-        while (more) {
-            more = plan(view);
-        }
-        return openRounds.values().stream().findAny().orElse(null);
     }
 
     void forgetOpenRounds() {

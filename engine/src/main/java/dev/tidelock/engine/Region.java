@@ -1,7 +1,5 @@
 package dev.tidelock.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.model.Fragment;
 import java.util.List;
@@ -28,7 +26,6 @@ final class Region {
     final Commits commits;
     final Voter voter;
     final Relay relay;
-    final @Nullable Race race;
     private final Chore run;
     private @Nullable View view;
 
@@ -47,7 +44,6 @@ final class Region {
         this.commits = new Commits(this);
         this.voter = new Voter(this);
         this.relay = new Relay(this);
-        this.race = Race.isChosen() && !fragment.cuts().isEmpty() ? new Race(this) : null;
     }
 
     View view() {
@@ -100,7 +96,6 @@ final class Region {
                     claims.receive(message.getClaim());
                 }
             }
-            case PROBE -> requireNonNull(race).receive(message.getProbe());
             case PREPARE -> relay.forward(message.getPrepare());
             case NOTICE -> relay.forward(message.getNotice());
             default -> throw new IllegalArgumentException("not a message for a region: " + message.getBodyCase());
@@ -109,9 +104,7 @@ final class Region {
 
     private void run() {
         decider.decideReadyRounds();
-        if (race != null) {
-            race.run();
-        } else if (part.isRunning() && !claims.isYielding() && planner.plan(view())) {
+        if (part.isRunning() && !claims.isYielding() && planner.plan(view())) {
             schedule();
         }
     }

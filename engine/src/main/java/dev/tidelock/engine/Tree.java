@@ -63,7 +63,7 @@ final class Tree {
     }
 
     void greet(int neighbour) {
-        if (region.race == null && neighbours.contains(neighbour)) {
+        if (neighbours.contains(neighbour)) {
             untold.add(neighbour);
             tell.schedule();
         }

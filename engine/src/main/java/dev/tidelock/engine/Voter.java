@@ -55,9 +55,6 @@ final class Voter {
         if (!region.part.store.isAboveMark(round)) {
             return;
         }
-        if (region.race != null) {
-            region.race.prepared(round);
-        }
         Share share = new Share(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
         int prefix = holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
         Runnable vote = () -> region.relay.send(
@@ -101,9 +98,6 @@ final class Voter {
     }
 
     void decided(RoundId round, int prefix, List<Integer> routeBack) {
-        if (region.race != null) {
-            region.race.decided(round);
-        }
         Share share = inDoubt.get(round);
         if (share == null) {
             acknowledge(round, prefix, routeBack);
