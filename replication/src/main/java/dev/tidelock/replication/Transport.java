@@ -79,6 +79,9 @@ public interface Transport extends AutoCloseable {
      */
     void onPeerLost(Consumer<String> listener);
 
+    /** How much silence this server bears just now, on its connections and from its leaders. */
+    Stalls stalls();
+
     @Override
     void close();
 }

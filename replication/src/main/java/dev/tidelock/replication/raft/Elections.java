@@ -1,5 +1,6 @@
 package dev.tidelock.replication.raft;
 
+import dev.tidelock.replication.Stalls;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class Elections {
 
     private final String self;
     private final long timeoutNanos;
+    private final Stalls stalls;
     private final Runnable wake;
     private volatile @Nullable String leader;
 
@@ -26,14 +28,16 @@ final class Elections {
     private long votedUntilNanos = heardNanos;
     private long gaveWayNanos;
     private String gaveWayTo = "";
+    private String lastLeader = "";
     private long candidacyTerm;
     private long candidacyEndsNanos;
     private int candidacyTimeouts = 1;
 
     /** Calls {@code wake} when a campaign may be due sooner than {@link #nanosUntilCampaign} said. */
-    Elections(String self, long timeoutNanos, Runnable wake) {
+    Elections(String self, long timeoutNanos, Stalls stalls, Runnable wake) {
         this.self = self;
         this.timeoutNanos = timeoutNanos;
+        this.stalls = stalls;
         this.wake = wake;
         gaveWayNanos = heardNanos - 2 * timeoutNanos;
     }
@@ -49,8 +53,14 @@ final class Elections {
     }
 
     synchronized void heardFromLeader(String serverId) {
+        long now = System.nanoTime();
+        long lateNanos = now - heardNanos - timeoutNanos / JRaftSetup.HEARTBEATS_PER_TIMEOUT;
+        if (lateNanos > 0 && serverId.equals(lastLeader) && !serverId.equals(self)) {
+            stalls.note(lateNanos);
+        }
         leader = serverId;
-        heardNanos = System.nanoTime();
+        lastLeader = serverId;
+        heardNanos = now;
         campaignNanos = heardNanos;
         votedUntilNanos = heardNanos;
         gaveWayNanos = heardNanos - 2 * timeoutNanos;
@@ -94,7 +104,7 @@ final class Elections {
     /** Whether this copy has neither a leader nor a candidate that it is waiting for. */
     synchronized boolean wantsLeader() {
         long now = System.nanoTime();
-        return (leader == null || now - heardNanos >= timeoutNanos) && now - votedUntilNanos >= 0;
+        return (leader == null || now - heardNanos >= patienceNanos()) && now - votedUntilNanos >= 0;
     }
 
     synchronized void grantedPreVote(String candidate) {
@@ -113,6 +123,11 @@ final class Elections {
         return !wantsLeader() || (now - gaveWayNanos < givingWayNanos() && gaveWayTo.compareTo(self) < 0);
     }
 
+    /** How long a leader may be silent. */
+    long patienceNanos() {
+        return stalls.patienceNanos(timeoutNanos);
+    }
+
     private long givingWayNanos() {
         return timeoutNanos * 2 / 5;
     }
@@ -120,8 +135,9 @@ final class Elections {
     /** Zero or less if it is time to campaign. */
     synchronized long nanosUntilCampaign() {
         long now = System.nanoTime();
-        if (leader != null && now - heardNanos < timeoutNanos) {
-            return heardNanos + timeoutNanos - now;
+        long leftNanos = heardNanos + patienceNanos() - now;
+        if (leader != null && leftNanos > 0) {
+            return leftNanos;
         }
         leader = null;
         return campaignNanos - now;

@@ -43,6 +43,9 @@ public final class RaftReplication implements Replication {
     private int groupsStarted;
     private boolean closed;
 
+    // Owned by the thread of the pulses.
+    private long pulsedNanos = System.nanoTime();
+
     @SuppressWarnings("FutureReturnValueIgnored") // Pulses go on until the executor is shut down.
     public RaftReplication(Transport transport, Path directory, ReplicationOptions options) throws IOException {
         this.transport = transport;
@@ -56,8 +59,14 @@ public final class RaftReplication implements Replication {
         }
         transport.onPeerLost(serverId -> groups.values().forEach(group -> group.peerLost(serverId)));
         long intervalNanos = options.electionTimeout().toNanos() / JRaftSetup.HEARTBEATS_PER_TIMEOUT;
-        pulses.scheduleWithFixedDelay(
-                () -> groups.values().forEach(RaftGroup::pulse), 0, intervalNanos, TimeUnit.NANOSECONDS);
+        pulses.scheduleWithFixedDelay(() -> pulse(intervalNanos), 0, intervalNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void pulse(long intervalNanos) {
+        long now = System.nanoTime();
+        transport.stalls().note(now - pulsedNanos - intervalNanos);
+        pulsedNanos = now;
+        groups.values().forEach(RaftGroup::pulse);
     }
 
     private CompletableFuture<byte[]> route(String from, byte[] request) {

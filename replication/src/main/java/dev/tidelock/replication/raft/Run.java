@@ -69,7 +69,7 @@ final class Run {
         timeoutNanos = options.electionTimeout().toNanos();
         node = new RaftNode(groupId, wire.self());
         gate = new Gate(wire, plan.members(), plan.forced() != null, node::answer);
-        elections = new Elections(wire.self(), timeoutNanos, health::wake);
+        elections = new Elections(wire.self(), timeoutNanos, wire.stalls(), health::wake);
         progress = new Progress(2 * timeoutNanos);
         snapshots = new Snapshots(node, store, health, options.snapshotAfterBytes());
         applier = new Applier(this, machine);
@@ -156,8 +156,9 @@ final class Run {
      * whenever load makes replies late.
      */
     private long watchLeadership() {
-        long leftNanos = timeoutNanos * 6 / 5 - progress.majoritySilentNanos(wire.self(), node.members());
-        if (store.logAdapter.stalledNanos() > STALLED_DISK_TIMEOUTS * timeoutNanos) {
+        long patienceNanos = elections.patienceNanos();
+        long leftNanos = patienceNanos * 6 / 5 - progress.majoritySilentNanos(wire.self(), node.members());
+        if (store.logAdapter.stalledNanos() > STALLED_DISK_TIMEOUTS * patienceNanos) {
             node.follow(node.term(), "its disk has stalled");
         } else if (leftNanos <= 0 && lastChanceGiven) {
             node.follow(node.term(), "no majority answers");

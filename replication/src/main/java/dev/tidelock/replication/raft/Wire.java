@@ -2,6 +2,7 @@ package dev.tidelock.replication.raft;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.tidelock.replication.Stalls;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.CodedInputStream;
@@ -70,6 +71,10 @@ final class Wire {
         return transport.serverId();
     }
 
+    Stalls stalls() {
+        return transport.stalls();
+    }
+
     /** Runs what comes from one peer in order, off the network threads and apart from what comes from others. */
     Executor lane(String serverId) {
         return lanes.computeIfAbsent(serverId, _ -> MoreExecutors.newSequentialExecutor(Workers.POOL));
@@ -95,7 +100,7 @@ final class Wire {
                 serverId,
                 CONTROL_CHANNEL,
                 pulse.put(prefix).put(PULSE).putLong(term).array(),
-                CONTROL_TIMEOUT);
+                Duration.ofNanos(stalls().patienceNanos(CONTROL_TIMEOUT.toNanos())));
     }
 
     static boolean isPulse(byte[] message) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** A connection that this server dialled. It closes itself if what it sends draws no receipt. One event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class DialledConnection extends Connection {
-    private static final long SILENCE_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+    private static final long RECEIPT_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long MIN_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long GRACE_MILLIS = 100;
     private static final int WRITE_BYTES = 256 << 10;
 
@@ -99,7 +100,8 @@ final class DialledConnection extends Connection {
         if (!watching) {
             return;
         }
-        long leftNanos = awaitingSinceNanos + SILENCE_LIMIT_NANOS - System.nanoTime();
+        long limitNanos = RECEIPT_ALLOWANCE_NANOS + transport.stalls().patienceNanos(MIN_PATIENCE_NANOS);
+        long leftNanos = awaitingSinceNanos + limitNanos - System.nanoTime();
         if (leftNanos > 0) {
             context.executor().schedule(() -> watch(context, false), leftNanos, TimeUnit.NANOSECONDS);
         } else if (graceIsOver) {

@@ -3,6 +3,7 @@ package dev.tidelock.replication.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidelock.replication.Stalls;
 import com.google.common.net.HostAndPort;
 import dev.tidelock.replication.Transport;
 import dev.tidelock.replication.TransportOptions;
@@ -47,6 +48,7 @@ public final class NettyTransport implements Transport {
     private final Map<Integer, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
     private final Map<Integer, RequestHandler> requestHandlers = new ConcurrentHashMap<>();
     private final List<Consumer<String>> lossListeners = new CopyOnWriteArrayList<>();
+    private final Stalls stalls = new Stalls(System::nanoTime);
     private volatile String clusterId;
 
     public NettyTransport(TransportOptions options) throws IOException {
@@ -178,6 +180,11 @@ public final class NettyTransport implements Transport {
     @Override
     public void onPeerLost(Consumer<String> listener) {
         lossListeners.add(listener);
+    }
+
+    @Override
+    public Stalls stalls() {
+        return stalls;
     }
 
     @Override

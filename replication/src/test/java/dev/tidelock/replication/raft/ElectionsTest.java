@@ -2,12 +2,13 @@ package dev.tidelock.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.replication.Stalls;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ElectionsTest {
     private static Elections following(String self, String leader) {
-        var elections = new Elections(self, Duration.ofHours(1).toNanos(), () -> {});
+        var elections = new Elections(self, Duration.ofHours(1).toNanos(), new Stalls(System::nanoTime), () -> {});
         elections.grantedPreVote(leader);
         elections.voted();
         elections.heardFromLeader(leader);
