@@ -2,7 +2,6 @@ package dev.tidelock.replication.raft;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.tidelock.replication.Stalls;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.CodedInputStream;
@@ -10,6 +9,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.replication.Stalls;
 import dev.tidelock.replication.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,8 +3,8 @@ package dev.tidelock.replication.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidelock.replication.Stalls;
 import com.google.common.net.HostAndPort;
+import dev.tidelock.replication.Stalls;
 import dev.tidelock.replication.Transport;
 import dev.tidelock.replication.TransportOptions;
 import io.netty.bootstrap.ServerBootstrap;

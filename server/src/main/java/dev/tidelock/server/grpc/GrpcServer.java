@@ -57,12 +57,14 @@ public final class GrpcServer implements Closeable {
             Metrics metrics)
             throws IOException {
         var session = PortsGrpc.getSessionMethod();
+        var budget = WaitingPuts.Budget.forHeap(Runtime.getRuntime().maxMemory());
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
                         session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
                                 .build(),
                         (call, headers) -> {
-                            var stream = new PortStream(call, ports, metrics, network.current());
+                            var stream =
+                                    new PortStream(call, ports, metrics, new WaitingPuts(budget), network.current());
                             stream.start(() -> gatekeeper.admit(headers.get(AUTHORIZATION)));
                             return stream;
                         })

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One {@code Ports.Session} stream. Everything here runs on its connection's thread.
  *
- * <p>The next request is read only when the client has taken in its responses and the shard has room. Until then,
- * HTTP/2 flow control holds the client back.
+ * <p>The next request is read only when the client has taken in its responses, and the shard and the server have
+ * room. Until then, HTTP/2 flow control holds the client back.
  */
 final class PortStream extends ServerCall.Listener<Request> {
     /** How much one stream may queue for the shard before it lets the shard catch up. */
@@ -38,6 +38,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final ServerCall<Request, Response> call;
     private final Ports ports;
     private final Metrics metrics;
+    private final WaitingPuts waitingPuts;
     private final EventExecutor thread;
     // Responses refer to values that the shard keeps anyway, so they cost little until they are encoded.
     private final ArrayDeque<Response> unsent = new ArrayDeque<>(2);
@@ -48,13 +49,20 @@ final class PortStream extends ServerCall.Listener<Request> {
     private @Nullable Future<?> heartbeat;
     private long strideBytes;
     private boolean awaitingReader;
+    private boolean awaitingMemory;
     private boolean ending;
     private boolean ended;
 
-    PortStream(ServerCall<Request, Response> call, Ports ports, Metrics metrics, EventExecutor thread) {
+    PortStream(
+            ServerCall<Request, Response> call,
+            Ports ports,
+            Metrics metrics,
+            WaitingPuts waitingPuts,
+            EventExecutor thread) {
         this.call = call;
         this.ports = ports;
         this.metrics = metrics;
+        this.waitingPuts = waitingPuts;
         this.thread = thread;
     }
 
@@ -131,6 +139,10 @@ final class PortStream extends ServerCall.Listener<Request> {
             shard.submit(batch);
             strideBytes += batch.bytes();
         }
+        if (batch.request().getPutsCount() > 0) {
+            var last = batch.request().getPutsList().getLast();
+            waitingPuts.add(last.getFirstSeq() + last.getValuesCount() - 1, batch.bytes());
+        }
         if (ping || !batch.rejected().isEmpty()) {
             send(Response.newBuilder().addAllNotCompleted(batch.rejected()).build());
         }
@@ -160,8 +172,12 @@ final class PortStream extends ServerCall.Listener<Request> {
         awaitingReader = !unsent.isEmpty();
         if (awaitingReader) {
             metrics.pausedForReader();
-        } else {
+        } else if (waitingPuts.hasRoom()) {
             call.request(1);
+        } else {
+            metrics.pausedForMemory();
+            awaitingMemory = true;
+            startHeartbeat();
         }
     }
 
@@ -195,6 +211,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             return;
         }
         unsent.add(response);
+        waitingPuts.answered(response);
         if (response.hasRedirect()) {
             metrics.redirected();
         }
@@ -216,6 +233,11 @@ final class PortStream extends ServerCall.Listener<Request> {
             ended = true;
             call.close(Status.OK, new Metadata());
         } else if (awaitingReader) {
+            readNext();
+        } else if (awaitingMemory && waitingPuts.hasRoom()) {
+            // Every response leads here, and so does each heartbeat, which notices room that others have made.
+            awaitingMemory = false;
+            stopHeartbeat();
             readNext();
         }
     }
@@ -241,6 +263,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void withdraw() {
         ending = true;
+        waitingPuts.releaseUpTo(Long.MAX_VALUE);
         stopHeartbeat();
         if (session != null) {
             session.close();

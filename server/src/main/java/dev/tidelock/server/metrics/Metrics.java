@@ -77,6 +77,10 @@ public final class Metrics {
         pauses.labelValues("shard").inc();
     }
 
+    public void pausedForMemory() {
+        pauses.labelValues("memory").inc();
+    }
+
     public void pausedForReader() {
         pauses.labelValues("reader").inc();
     }
