@@ -41,6 +41,21 @@ class RepairTest {
     }
 
     @Test
+    void aShardWhoseCopyDiesBeforeItFormsStartsWithoutIt() {
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofSeconds(4), "a1", "b1", "c1", "a2", "b2")) {
+            cluster.start("a1", "b1", "c1", "a2");
+            cluster.awaitStatus(status -> status.servers().size() == 4);
+            // It still counts as present when the last expected server arrives, and the shards are made.
+            cluster.crash("a2");
+            cluster.start("b2");
+
+            assertThat(cluster.awaitWhole().shards())
+                    .hasSize(5)
+                    .allSatisfy(shard -> assertThat(shard.copies()).hasSize(3).doesNotContain("a2"));
+        }
+    }
+
+    @Test
     void aRollingRestartLosesNothingAndLeadersReturn() {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1");
                 Traffic traffic = Traffic.acrossSites(cluster)) {

@@ -126,8 +126,9 @@ public record Layout(
         return port + PORTS_A_SERVER * founded;
     }
 
+    /** Later servers count too, or a lone founder that lost its disk would found a second cluster. */
     List<String> seeds() {
-        return IntStream.range(0, Math.min(founded, FOUNDERS_MAX))
+        return IntStream.range(0, Math.min(servers, FOUNDERS_MAX))
                 .mapToObj(index -> address(peer(index).getPort()))
                 .toList();
     }

@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import java.io.IOException;
@@ -50,6 +52,17 @@ public final class DataFolder implements AutoCloseable {
 
     public Path groups() {
         return directory.resolve("groups");
+    }
+
+    public long freeBytes() throws IOException {
+        return Files.getFileStore(directory).getUsableSpace();
+    }
+
+    /** The size of the copies' files. */
+    public long usedBytes() {
+        return Streams.stream(MoreFiles.fileTraverser().breadthFirst(groups()))
+                .mapToLong(path -> path.toFile().length())
+                .sum();
     }
 
     /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */

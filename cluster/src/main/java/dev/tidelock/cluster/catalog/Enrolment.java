@@ -7,7 +7,7 @@ public record Enrolment(Server server, State state) {
     /** Only an active server is given copies. */
     public enum State {
         ACTIVE,
-        /** Silent for so long that its copies are made again elsewhere. It is active again once it is heard. */
+        /** Silent, or without a usable disk, for so long that its copies are made again elsewhere until that ends. */
         AWAY,
         DRAINING,
         REMOVED

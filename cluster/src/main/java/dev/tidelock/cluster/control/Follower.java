@@ -102,7 +102,9 @@ public final class Follower {
     /** A cluster is founded only when every founder says that it knows of none. */
     private void findCluster(Consumer<List<String>> found) {
         // A lone founder that lost its disk has nobody to ask, but its cluster's leaders will call on it.
-        boolean mayHaveGrown = config.founders().size() == 1 && config.expectedServers() > 1;
+        boolean mayHaveGrown = config.founders().size() == 1
+                && (config.expectedServers() > 1
+                        || !config.listen().getAddress().isLoopbackAddress());
         Deadline listening = Deadline.after(mayHaveGrown ? LONE_FOUNDER_LISTENS : Duration.ZERO);
         Deadline complain = Deadline.after(Duration.ofSeconds(20));
         Map<String, String> founders = new HashMap<>();
@@ -189,7 +191,13 @@ public final class Follower {
 
     private Roster.Beat heartbeat() {
         return new Roster.Beat(
-                config.self(), view.get().version(), newcomer, view.confirmed(), copies.stored(), copies.led());
+                config.self(),
+                view.get().version(),
+                newcomer,
+                view.confirmed(),
+                copies.fit(),
+                copies.stored(),
+                copies.led());
     }
 
     private void knock(Collection<String> founders) {

@@ -6,13 +6,17 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Regrouping;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +33,22 @@ final class Repairs {
     private final MemberConfig config;
     private final CatalogWriter writer;
     private final Roster roster;
+    private final Calls calls;
     private final LeaderCalls leaders;
     private final Executor threads;
     private final Set<Regrouping.Move> underWay = ConcurrentHashMap.newKeySet();
 
-    Repairs(MemberConfig config, CatalogWriter writer, Roster roster, LeaderCalls leaders, Executor threads) {
+    Repairs(
+            MemberConfig config,
+            CatalogWriter writer,
+            Roster roster,
+            Calls calls,
+            LeaderCalls leaders,
+            Executor threads) {
         this.config = config;
         this.writer = writer;
         this.roster = roster;
+        this.calls = calls;
         this.leaders = leaders;
         this.threads = threads;
     }
@@ -47,6 +59,7 @@ final class Repairs {
             return;
         }
         writer.update(edit -> RepairPlan.house(edit, roster));
+        writer.committed().dataShards().stream().filter(this::cannotForm).forEach(this::formWithoutTheAbsent);
         writer.update(edit -> RepairPlan.move(edit, roster));
         Catalog catalog = writer.committed();
         catalog.shards().stream().filter(Shard::moving).forEach(shard -> {
@@ -70,15 +83,37 @@ final class Repairs {
         for (Enrolment enrolment : edit.base().members()) {
             String server = enrolment.server().id();
             if (enrolment.state() == Enrolment.State.ACTIVE
-                    && !roster.present(server)
-                    && roster.silence(server).compareTo(config.timing().replaceAfter()) > 0) {
+                    && roster.uselessFor(server, config.timing().replaceAfter())) {
                 LOG.warn(
-                        "Server {} has been silent for {} s; replacing its copies",
+                        "Server {} {}; replacing its copies",
                         server,
-                        roster.silence(server).toSeconds());
+                        roster.present(server) ? "cannot use its disk" : "stays silent");
                 edit.put(enrolment.in(Enrolment.State.AWAY));
             }
         }
+    }
+
+    /** A group first forms with all its copies, so one that stays away from the start would block it for good. */
+    private boolean cannotForm(Shard shard) {
+        Catalog catalog = writer.committed();
+        return !roster.wasLed(shard)
+                && roster.hasMajority(shard)
+                && shard.copies().stream()
+                        .anyMatch(server -> !roster.present(server)
+                                && roster.uselessFor(server, config.timing().replaceAfter()))
+                && catalog.deployments().stream()
+                        .flatMap(deployment -> Stream.of(deployment.layout(), deployment.other()))
+                        .filter(Objects::nonNull)
+                        .noneMatch(layout -> layout.shards().contains(shard.id()));
+    }
+
+    /** What {@code recover} does, but with no risk, since nothing is deployed on the shard. */
+    private void formWithoutTheAbsent(Shard shard) {
+        List<String> survivors = shard.copies().stream().filter(roster::present).toList();
+        LOG.info("Starting {} on {} alone", Shard.label(shard.id()), survivors);
+        var force = new Regrouping.Force(shard.id(), survivors);
+        calls.all(survivors, server -> calls.call(server, Regrouping.FORCE, force, MOVE_PATIENCE));
+        writer.update(edit -> edit.put(shard.restingOn(survivors)));
     }
 
     private void carryOut(Shard shard, Regrouping.Move move) {

@@ -28,15 +28,22 @@ final class Roster implements Attendance {
      *
      * @param newcomer the sender started with an empty folder, and has not been let in since
      * @param admitted the sender has had a reply since it started
+     * @param fit its disk can keep copies
      * @param stored the shards of which it has files
      * @param led the shards that it leads
      */
     record Beat(
-            Server server, long version, boolean newcomer, boolean admitted, Set<Integer> stored, Set<Integer> led) {}
+            Server server,
+            long version,
+            boolean newcomer,
+            boolean admitted,
+            boolean fit,
+            Set<Integer> stored,
+            Set<Integer> led) {}
 
     static final Method<Beat, ByteString> BEAT = new Method<>("beat", Beat.class, ByteString.class);
 
-    private record Heard(long atNanos, Set<Integer> stored) {}
+    private record Heard(long atNanos, long fitAtNanos, Set<Integer> stored) {}
 
     private final CatalogWriter writer;
     private final CatalogView view;
@@ -59,11 +66,11 @@ final class Roster implements Attendance {
         Enrolment known = catalog.servers().get(beat.server().id());
         if (known == null
                 || !known.server().equals(beat.server())
-                || known.state() == Enrolment.State.AWAY
+                || (known.state() == Enrolment.State.AWAY && beat.fit())
                 || known.state() == Enrolment.State.REMOVED) {
             writer.update(edit -> enrol(edit, beat));
         }
-        heard.put(beat.server().id(), new Heard(System.nanoTime(), beat.stored()));
+        note(beat);
         everLed.addAll(beat.led());
         if (beat.admitted()) {
             view.awaitAfter(beat.version(), HOLD_BEAT);
@@ -93,11 +100,33 @@ final class Roster implements Attendance {
         LOG.info("Server {} is here: site {}, machine {}", server.id(), server.site(), server.machine());
         lastJoinNanos = System.nanoTime();
         // Counted as heard before the edit commits, or it could be marked away again at once.
-        heard.put(server.id(), new Heard(lastJoinNanos, beat.stored()));
+        note(beat);
         edit.put(new Enrolment(server, state == Enrolment.State.DRAINING ? state : Enrolment.State.ACTIVE));
     }
 
-    Duration silence(String server) {
+    private void note(Beat beat) {
+        String server = beat.server().id();
+        long now = System.nanoTime();
+        heard.put(server, new Heard(now, beat.fit() ? now : fitAtNanos(server), beat.stored()));
+    }
+
+    private long fitAtNanos(String server) {
+        Heard last = heard.get(server);
+        return last == null ? beganNanos : last.fitAtNanos();
+    }
+
+    /** Whether the server has been silent, or unable to keep copies, for longer than that and than a heartbeat takes. */
+    boolean uselessFor(String server, Duration span) {
+        long nanos = System.nanoTime() - fitAtNanos(server);
+        return nanos > Math.max(span.toNanos(), PRESENT_WITHIN.toNanos());
+    }
+
+    /** Whether the shard has had a leader since this term began. */
+    boolean wasLed(Shard shard) {
+        return everLed.contains(shard.id());
+    }
+
+    private Duration silence(String server) {
         Heard last = heard.get(server);
         return Duration.ofNanos(System.nanoTime() - (last == null ? beganNanos : last.atNanos()));
     }
@@ -113,9 +142,7 @@ final class Roster implements Attendance {
 
     /** A group first forms with all its copies, and from then on needs only a majority. */
     boolean canRun(Shard shard) {
-        return everLed.contains(shard.id())
-                ? hasMajority(shard)
-                : shard.copies().stream().allMatch(this::present);
+        return wasLed(shard) ? hasMajority(shard) : shard.copies().stream().allMatch(this::present);
     }
 
     @Override
@@ -123,6 +150,7 @@ final class Roster implements Attendance {
         Heard last = heard.get(server);
         // Files left from an earlier time in the group would name members that may be long gone.
         return last != null
+                && last.fitAtNanos() == last.atNanos()
                 && present(server)
                 && (!last.stored().contains(shard.id()) || shard.holders().contains(server));
     }

@@ -34,6 +34,7 @@ public final class Copies {
     private final Map<Integer, Copy> running = new ConcurrentHashMap<>();
     private final Map<Integer, Failure> failed = new ConcurrentSkipListMap<>();
     private final Set<Integer> stored = ConcurrentHashMap.newKeySet();
+    private volatile boolean fit = true;
 
     public Copies(
             Transport transport,
@@ -78,6 +79,11 @@ public final class Copies {
 
     public Set<Integer> led() {
         return running.keySet().stream().filter(shard -> host(shard) != null).collect(Collectors.toSet());
+    }
+
+    /** See {@link Fitness}. */
+    public boolean fit() {
+        return fit;
     }
 
     public List<CopyReport> reports() {
@@ -138,13 +144,14 @@ public final class Copies {
     }
 
     /** Closes copies that have stopped, so that they start afresh: a full disk may have room again later. */
-    void closeStopped() {
+    void closeStopped(Fitness fitness) {
         for (Copy copy : all()) {
             GroupStatus status = copy.group().status();
             if (status.role() == GroupStatus.Role.STOPPED) {
                 restart(copy, String.valueOf(status.waitingFor()), RETRY_AFTER);
             }
         }
+        fit = fitness.judge(!failed.isEmpty());
     }
 
     void restart(Copy copy, String waitingFor, Duration pause) {

@@ -33,6 +33,7 @@ public final class Steward implements AutoCloseable {
     private final Leaders leaders;
     private final Gauges gauges;
     private final Handovers handovers;
+    private final Fitness fitness;
     private final Semaphore wake = new Semaphore(0);
     private final Thread thread = Thread.ofPlatform().name("steward").daemon().unstarted(this::run);
     private volatile boolean closed;
@@ -65,6 +66,7 @@ public final class Steward implements AutoCloseable {
         this.leaders = leaders;
         this.gauges = gauges;
         handovers = new Handovers(self, copies, config.timing().returnAfter());
+        fitness = new Fitness(folder);
         savedVersion = view.get().version();
     }
 
@@ -139,7 +141,7 @@ public final class Steward implements AutoCloseable {
         }
         if (choresDue) {
             chores = Deadline.after(CHORES_EVERY);
-            copies.closeStopped();
+            copies.closeStopped(fitness);
             List<CopyReport> reports = copies.reports();
             // A copy that lost its disk may know nobody else from whom to learn the catalog.
             reports.forEach(report -> report.lagging().forEach(server -> leaders.claim(report.shard(), server)));
