@@ -48,7 +48,7 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--faults", description = "Allow `tidelock fault`. --rtt implies it.")
     boolean faults;
 
-    @Option(names = "--port", description = "The first port; each server takes three. Default: 7400")
+    @Option(names = "--port", description = "The first port; each server takes three. 0 picks free ones. Default: 7400")
     @Nullable
     Integer port;
 
@@ -76,8 +76,10 @@ final class UpCommand implements Callable<Integer> {
 
     private Layout layout(ClusterFolder folder) {
         Optional<Layout> saved = folder.savedLayout();
-        Layout before = saved.orElse(
-                Layout.of(Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS), ServerConfig.DEFAULT_PORT));
+        boolean anyPort = port != null && port == 0;
+        int count = Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS);
+        Layout before = saved.orElseGet(
+                () -> anyPort ? Layout.onFreePorts(count) : Layout.of(count, ServerConfig.DEFAULT_PORT));
         Map<String, Long> micros = new TreeMap<>(roundTrips == null ? before.roundTripMicros() : Map.of());
         if (roundTrips != null) {
             roundTrips.forEach((pair, time) -> micros.put(pair, time.toNanos() / 1000));
@@ -89,7 +91,7 @@ final class UpCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(sites, before.sites()),
                 micros,
                 before.proxied() || faults || roundTrips != null,
-                Objects.requireNonNullElse(port, before.port()),
+                anyPort ? before.port() : Objects.requireNonNullElse(port, before.port()),
                 Objects.requireNonNullElse(serverOptions, before.serverOptions()));
         if (saved.isPresent()) {
             LocalCluster.requireCanBecome(folder, asked);

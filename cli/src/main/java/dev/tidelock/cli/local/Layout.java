@@ -49,6 +49,7 @@ public record Layout(
 
     /** The same, on ports that are free just now, and below those that the system gives to outgoing connections. */
     public static Layout onFreePorts(int servers) {
+        of(servers, 1).validate();
         while (true) {
             int port = ThreadLocalRandom.current().nextInt(10_000, 19_000);
             if (IntStream.rangeClosed(port, port + PORTS_A_SERVER * servers).allMatch(Layout::isFree)) {

@@ -48,7 +48,7 @@ final class DeadlockCheck {
             throw new ClusterException(
                     ClusterException.Kind.REFUSED,
                     name + " has a deadlock: nothing can fire " + way
-                            + ". `check` shows more; force deploys it anyway");
+                            + ". `check` shows more; --force deploys it anyway");
         }
     }
 

@@ -205,7 +205,7 @@ final class Rollout {
                 .map(Inheritance::holds)
                 .toList();
         if (!full.isEmpty()) {
-            throw refuse(name + " has undelivered items", full, "take them first, or force it to drop them");
+            throw refuse(name + " has undelivered items", full, "take them first, or drop them with --force");
         }
     }
 
