@@ -134,6 +134,26 @@ class DeployTest {
     }
 
     @Test
+    void aValueInACellIsDroppedOnlyByForce() {
+        String cell = "import reo.shiftlossyfifo1; main(in, out) { shiftlossyfifo1(in, out) }";
+        cluster.deploy("cell", cell);
+        TestClient in = new TestClient(cluster, "cell", "in");
+        in.put(1);
+
+        assertRefused(() -> cluster.deploy("cell", QUEUE), "holds 1 item, and is not in the new connector");
+        assertRefused(() -> cluster.admin().undeploy(new Undeploy("cell", false)), "undelivered items (cell ");
+        cluster.deploy("cell", cell, at("*", "c"));
+        assertThat(new TestClient(cluster, "cell", "out").take()).isEqualTo("1");
+        assertThat(cluster.admin().undeploy(new Undeploy("cell", false)).dropped())
+                .isZero();
+
+        cluster.deploy("cell", cell);
+        in.put(2);
+        assertThat(cluster.admin().undeploy(new Undeploy("cell", true)).dropped())
+                .isEqualTo(1);
+    }
+
+    @Test
     void outcomesAndMarksOutliveAnUndeploy() {
         cluster.deploy("again", QUEUE, at("*", "b"));
         TestClient in = new TestClient(cluster, "again", "in");

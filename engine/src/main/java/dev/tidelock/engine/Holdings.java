@@ -71,6 +71,8 @@ final class Holdings {
                 stored.ledgers()
                         .forEach(ledger ->
                                 out.accept(new Effect.Done(stored.index(), ledger.lane(), ledger.nextSeq() - 1)));
+            } else if (stored.holdsValue()) {
+                out.accept(new Effect.Use(stored.index(), 0, 0, 0, null, null));
             } else if (stored.items().size() > 0) {
                 out.accept(new Effect.Restart(stored.index(), stored.items().end()));
             }

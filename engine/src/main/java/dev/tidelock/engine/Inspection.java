@@ -48,7 +48,7 @@ final class Inspection {
 
     private static PartReport.EndReport report(OwnEnd end) {
         List<PartReport.ClientReport> clients = new ArrayList<>();
-        long waiting = end.store.items().size();
+        long waiting = end.store.holdsValue() ? 1 : end.store.items().size();
         if (end instanceof PortEnd port) {
             for (ClientLane lane : port.lanes()) {
                 Ledger ledger = lane.ledger;

@@ -15,7 +15,8 @@ public record PartReport(
      * One end.
      *
      * @param flowed steps that used it since the term began
-     * @param waiting operations at a port, or items in a buffer as this end knows them
+     * @param waiting operations at a port, items in a buffer as this end knows them, or 1 for a cell whose content is
+     *     not its initial one
      * @param capacity of a buffer; otherwise 0
      * @param clients of a port
      */

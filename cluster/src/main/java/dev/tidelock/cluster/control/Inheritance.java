@@ -66,16 +66,18 @@ final class Inheritance {
         return losses;
     }
 
-    /** The buffered items that came from puts. A connector's own tokens were never acknowledged to anyone. */
+    /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
     static List<Holding> undelivered(List<Holding> holdings, Layout layout) {
         Map<String, Layout.BufferPlace> buffers = buffers(layout);
         return holdings.stream()
-                .filter(holding -> holding.kind() == End.Kind.POP && holding.items() > 0 && !isTokens(holding, buffers))
+                .filter(holding -> !holding.kind().port() && holding.kind() != End.Kind.PUSH)
+                .filter(holding -> holding.items() > 0 && !isTokens(holding, buffers))
                 .toList();
     }
 
     static String holds(Holding holding) {
-        return "buffer " + holding.name() + " holds " + items(holding.items());
+        return (holding.kind() == End.Kind.CELL ? "cell " : "buffer ") + holding.name() + " holds "
+                + items(holding.items());
     }
 
     private static String items(long count) {

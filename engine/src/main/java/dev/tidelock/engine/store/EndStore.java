@@ -50,9 +50,14 @@ public final class EndStore {
         return content;
     }
 
+    /** Whether this is a cell with a content that a new deployment would not start with. */
+    public boolean holdsValue() {
+        return content != null && !content.equals(end.initial());
+    }
+
     /** How many acknowledged items would be lost with this end. */
     public long undelivered() {
-        return items.size() + ledgers().stream().mapToLong(Ledger::keptItems).sum();
+        return (holdsValue() ? 1 : 0) + items.size() + ledgers().stream().mapToLong(Ledger::keptItems).sum();
     }
 
     /** Gives the effects that rebuild this end, with a buffer's items numbered from {@code firstIndex}. */
