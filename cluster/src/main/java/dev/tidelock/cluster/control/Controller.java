@@ -111,8 +111,11 @@ public final class Controller implements Copy.CatalogDuty {
         });
     }
 
-    /** A request that meets a bug would meet it again, so it is refused and not left to be repeated. */
-    private static <R> R answer(Method<?, R> method, Supplier<R> work) {
+    /**
+     * A request that meets a bug would meet it again, so it is refused and not left to be repeated. A heartbeat is the
+     * exception: its sender takes a refusal to mean that it was removed, and stops.
+     */
+    static <R> R answer(Method<?, R> method, Supplier<R> work) {
         try {
             return work.get();
         } catch (ClusterException | RejectedExecutionException e) {
@@ -120,7 +123,8 @@ public final class Controller implements Copy.CatalogDuty {
         } catch (RuntimeException e) {
             LOG.error("Could not answer {}", method.name(), e);
             throw new ClusterException(
-                    ClusterException.Kind.REFUSED, "the catalog's leader met a bug, which its log shows: " + e);
+                    method.equals(Roster.BEAT) ? ClusterException.Kind.UNAVAILABLE : ClusterException.Kind.REFUSED,
+                    "the catalog's leader met a bug, which its log shows: " + e);
         }
     }
 

@@ -172,6 +172,12 @@ public final class Follower {
                 }
                 Waiting.sleep(pause);
                 pause = backOff(pause);
+            } catch (RuntimeException e) {
+                // A server that stops following looks dead to the catalog, and never learns of a change.
+                if (!Waiting.stopping()) {
+                    LOG.error("Could not follow the catalog", e);
+                }
+                Waiting.sleep(MAX_RETRY);
             }
         }
     }
