@@ -96,12 +96,7 @@ final class Rollout {
         Layout other = deployment.other();
         return switch (deployment.stage()) {
             case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
-            case INSTALLING, REPLACING -> {
-                install(layout, other, deployment.stage() == Stage.REPLACING);
-                yield other == null
-                        ? deployment.at(Stage.RUNNING)
-                        : new Deployment(name, Stage.RETIRING, layout, other);
-            }
+            case INSTALLING, REPLACING -> install(deployment);
             case RETIRING -> {
                 order(Objects.requireNonNull(other), Orders.REMOVE);
                 yield deployment.at(Stage.RUNNING);
@@ -138,10 +133,13 @@ final class Rollout {
         Layout layout = deployment.layout();
         Layout next = deployment.other();
         if (next != null) {
-            List<String> losses = new Inheritance(holdings, layout, next, plan(next)).losses();
+            Plan plan = plan(next);
+            Inheritance inheritance = new Inheritance(holdings, layout, next, plan);
+            List<String> losses = inheritance.losses();
             if (!losses.isEmpty()) {
                 throw refuse("the change to " + name + " would drop acknowledged items", losses, "take them first");
             }
+            rehearse(plan, inheritance);
             return new Deployment(name, Stage.REPLACING, next, layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
@@ -170,18 +168,38 @@ final class Rollout {
                 .toList();
     }
 
-    private void install(Layout layout, @Nullable Layout before, boolean withContents) {
+    private Deployment install(Deployment deployment) {
+        Layout layout = deployment.layout();
+        Layout before = deployment.other();
+        boolean replacing = deployment.stage() == Stage.REPLACING;
         List<Holding> holdings = before == null
                 ? List.of()
                 : export(before).stream()
-                        .filter(holding -> withContents || holding.kind().port())
+                        .filter(holding -> replacing || holding.kind().port())
                         .toList();
         Plan plan = plan(layout);
         Inheritance inheritance = new Inheritance(holdings, before == null ? layout : before, layout, plan);
+        try {
+            // A replacement was rehearsed while the connector before it could still be thawed.
+            if (!replacing) {
+                rehearse(plan, inheritance);
+            }
+        } catch (ClusterException e) {
+            if (e.kind() != ClusterException.Kind.REFUSED) {
+                throw e;
+            }
+            refusal = e;
+            return new Deployment(name, Stage.ABANDONING, layout, before);
+        }
         calls.all(plan.parts(), part -> {
             var install = new Orders.Install(target(layout, part.shard()), part, inheritance.share(part.shard()));
             return leaders.call(part.shard(), Orders.INSTALL, install, ORDER_PATIENCE);
         });
+        return before == null ? deployment.at(Stage.RUNNING) : new Deployment(name, Stage.RETIRING, layout, before);
+    }
+
+    private static void rehearse(Plan plan, Inheritance inheritance) {
+        plan.parts().forEach(part -> Rehearsal.requireInstallable(part, inheritance.share(part.shard())));
     }
 
     private Plan plan(Layout layout) {

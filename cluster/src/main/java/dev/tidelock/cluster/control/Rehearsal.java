@@ -1,0 +1,44 @@
+package dev.tidelock.cluster.control;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.ShardState;
+import dev.tidelock.model.Part;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Installs a part on a scratch shard first. A real shard whose engine throws gives up its lead, at every retry, and an
+ * install cannot be taken back once another of its parts has begun to deliver the items that it inherited.
+ */
+final class Rehearsal {
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+
+    private Rehearsal() {}
+
+    /** Throws a refusal if a leader or a follower would fail on the install. */
+    static void requireInstallable(Part part, List<Holding> holdings) {
+        try {
+            ShardState state = ShardState.empty(part.shard());
+            Engine engine = state.lead(1, 0);
+            engine.admin().install(part, holdings, () -> {});
+            ByteString record = engine.turn(0).record();
+            if (record != null) {
+                state.apply(record);
+            }
+        } catch (RuntimeException | StackOverflowError e) {
+            LOG.error(
+                    "Connector {} would break shard {}. This is a bug; please report it.",
+                    part.connector(),
+                    part.shard(),
+                    e);
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    part.connector() + " met a bug in a trial start, which the log of the catalog's leader shows (" + e
+                            + "); nothing changed");
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tidelock.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.compiler.Planner;
+import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.model.Part;
+import dev.tidelock.treo.Treo;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+    private final Part part = Planner.plan(
+                    "queue",
+                    1,
+                    Treo.compileText("main", "import reo.fifo; main(in, out) { fifo<8>(in, out) }", Map.of()),
+                    List.of(),
+                    ShardSlot.madeUp(List.of()))
+            .parts()
+            .getFirst();
+
+    @Test
+    void aSoundPartPasses() {
+        assertThatCode(() -> Rehearsal.requireInstallable(part, List.of())).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aPartOnWhichTheEngineThrowsIsRefused() {
+        Part withoutBuffers = new Part("queue", 1, part.shard(), part.fragments(), List.of());
+
+        assertThatThrownBy(() -> Rehearsal.requireInstallable(withoutBuffers, List.of()))
+                .hasMessageContaining("nothing changed")
+                .isInstanceOfSatisfying(
+                        ClusterException.class, e -> assertThat(e.kind()).isEqualTo(ClusterException.Kind.REFUSED));
+    }
+}
