@@ -80,6 +80,31 @@ class TransportTest {
     }
 
     @Test
+    void aSecondServerWithAnIdIsIgnoredUntilTheFirstIsGone() throws IOException {
+        Transport first = start("b");
+        Transport second = start("b");
+        Transport a = start("a");
+        List<Byte> senders = new CopyOnWriteArrayList<>();
+        List<String> lostByFirst = new CopyOnWriteArrayList<>();
+        List<String> lostBySecond = new CopyOnWriteArrayList<>();
+        a.onMessage(1, (_, message) -> senders.add(message[0]));
+        first.onPeerLost(lostByFirst::add);
+        second.onPeerLost(lostBySecond::add);
+        assertAnswers(first, "a");
+
+        eventually(() -> {
+            first.send("a", 1, new byte[] {1});
+            second.send("a", 1, new byte[] {2});
+            assertThat(lostBySecond).hasSizeGreaterThan(2);
+        });
+        assertThat(senders).containsOnly((byte) 1);
+        assertThat(lostByFirst).isEmpty();
+
+        first.close();
+        assertAnswers(second, "a");
+    }
+
+    @Test
     void messagesOfEverySizeArriveWholeAndInOrder() throws IOException {
         Transport a = start("a");
         List<byte[]> received = new CopyOnWriteArrayList<>();
@@ -177,7 +202,8 @@ class TransportTest {
         a.onPeerLost(lost::add);
         assertAnswers(a, "b");
         b.close();
-        eventually(() -> assertThat(lost).contains("b"));
+        // One report for each direction's connection. A request sent between the two fails with the second.
+        eventually(() -> assertThat(lost).containsExactly("b", "b"));
         failureOf(ping(a, "b")).withMessageContaining("refused");
         start("b");
         assertAnswers(a, "b");

@@ -12,12 +12,21 @@ final class AcceptedConnection extends Connection {
     private static final long HELLO_TIMEOUT_MILLIS = 10_000;
     private static final long RECEIPT_DELAY_MILLIS = 400;
 
+    /** A server that has lost power and come back at another address leaves its old connection open but silent. */
+    private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final FrameReader reader = new FrameReader();
     private @Nullable Peer peer;
     private boolean receiptDue;
+    private volatile long heardNanos = System.nanoTime();
 
     AcceptedConnection(NettyTransport transport) {
         super(transport, HELLO_TIMEOUT_MILLIS);
+    }
+
+    /** For any thread. */
+    boolean isInUse() {
+        return System.nanoTime() - heardNanos < IN_USE_NANOS;
     }
 
     @Override
@@ -38,6 +47,7 @@ final class AcceptedConnection extends Connection {
         reader.read(input, frame -> sender.deliver(this, frame));
         if (!receiptDue) {
             receiptDue = true;
+            heardNanos = System.nanoTime();
             context.executor().schedule(() -> sendReceipt(context), RECEIPT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }

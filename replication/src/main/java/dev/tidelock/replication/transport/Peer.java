@@ -42,6 +42,7 @@ final class Peer implements DialledConnection.Listener {
     // Guarded by this.
     private @Nullable AcceptedConnection accepted;
     private @Nullable Channel acceptedChannel;
+    private @Nullable String reportedNamesake;
 
     Peer(NettyTransport transport, String id, EventLoop loop) {
         this.transport = transport;
@@ -156,10 +157,26 @@ final class Peer implements DialledConnection.Listener {
         transport.peerLost(id);
     }
 
-    /** The peer sends on a new connection. Whatever is left on the old one would now be out of order. */
-    void accepted(AcceptedConnection connection, Channel channel, Hello hello) {
-        ownAddress = hello.address();
+    /**
+     * The peer sends on a new connection. Whatever is left on the old one would now be out of order.
+     *
+     * @throws IOException if a server at another address is using the id, and the address book does not prefer this one
+     */
+    void accepted(AcceptedConnection connection, Channel channel, Hello hello) throws IOException {
         synchronized (this) {
+            String incumbent = ownAddress;
+            if (accepted != null
+                    && accepted.isInUse()
+                    && incumbent != null
+                    && !hello.address().equals(incumbent)
+                    && !hello.address().equals(bookAddress)) {
+                if (!hello.address().equals(reportedNamesake)) {
+                    reportedNamesake = hello.address();
+                    LOG.warn("Ignoring the server at {}: the one at {} has its id, {}", hello.address(), incumbent, id);
+                }
+                throw new IOException("another server has its id");
+            }
+            ownAddress = hello.address();
             if (acceptedChannel != null) {
                 acceptedChannel.close();
             }
