@@ -3,6 +3,7 @@ package dev.tidelock.client;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,15 @@ public final class PortWriter extends PortSession {
             throw new IllegalArgumentException("put " + seq + " on " + port() + " did not end as unknown");
         }
         return Futures.await(Pending.within(settled, seq, timeout));
+    }
+
+    /**
+     * The outcomes that the cluster keeps for this client, in order of {@code seq}. After a restart, call it before
+     * the first put, whose {@code done} releases them.
+     */
+    public List<Outcome> keptOutcomes() {
+        Loop.refuseToBlock();
+        return Futures.await(new KeptPuts(session.servers, port(), client()).read());
     }
 
     private CompletableFuture<Outcome> start(Payload value, @Nullable Duration timeout) {

@@ -31,7 +31,7 @@ final class Session implements Link.Listener {
     final SessionOptions options;
 
     private final boolean puts;
-    private final Servers servers;
+    final Servers servers;
     private final EventLoop loop;
     private final Link link;
     private final Window window;

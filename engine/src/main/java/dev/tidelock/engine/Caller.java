@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hears the answers to one {@link Session}. Answers may come in any order of {@code seq}. */
 public interface Caller {
-    /** Outcomes are kept for {@code done < seq < nextSeq}; repeat those operations to read them. */
+    /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */
     void opened(Operation operation, long nextSeq, long done);
 
     /** The operation's step is saved. {@code value} is null for a put. */

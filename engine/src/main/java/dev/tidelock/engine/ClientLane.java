@@ -77,7 +77,7 @@ final class ClientLane extends Lane {
         long fingerprint = LiveEnd.fingerprint(value);
         Request known = waiting.get(seq);
         if (seq <= ledger.done()) {
-            session.reject(seq, Problem.GONE, "seq " + seq + " is at or below the client's done, " + ledger.done());
+            rejectAsGone(session, seq);
         } else if (seq < position()
                 ? ledger.outcome(seq).fingerprint() != fingerprint
                 : known != null && known.fingerprint != fingerprint) {
@@ -94,6 +94,16 @@ final class ClientLane extends Lane {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
         } else {
             admit(session, known == null ? new Request(seq, fingerprint) : known, value, timeoutNanos);
+        }
+    }
+
+    void recall(PortSession session, long seq) {
+        if (seq <= ledger.done()) {
+            rejectAsGone(session, seq);
+        } else if (seq < position()) {
+            session.answer(seq, ledger.outcome(seq), false);
+        } else {
+            session.reject(seq, Problem.CONFLICT, "seq " + seq + " is not settled, so it has no outcome yet");
         }
     }
 
@@ -130,6 +140,13 @@ final class ClientLane extends Lane {
 
     void endSessions(Problem problem, String message) {
         List.copyOf(sessions).forEach(session -> session.fail(problem, message));
+    }
+
+    /** Has the lane erased at the end of the turn if its client has come and gone without settling anything. */
+    void forgetIfBlank() {
+        if (isBlank()) {
+            sweep.schedule();
+        }
     }
 
     void forget() {
@@ -206,6 +223,10 @@ final class ClientLane extends Lane {
         sweep.schedule();
     }
 
+    private void rejectAsGone(PortSession session, long seq) {
+        session.reject(seq, Problem.GONE, "seq " + seq + " is at or below the client's done, " + ledger.done());
+    }
+
     private void admit(PortSession session, Request request, @Nullable Value value, long timeoutNanos) {
         if (request.value == null && value != null) {
             request.value = value;
@@ -263,6 +284,14 @@ final class ClientLane extends Lane {
         List<Runnable> due = onceReleased;
         onceReleased = new ArrayList<>(0);
         due.forEach(Runnable::run);
+        // After a failover or a freeze, a blank lane is the only sign that a first take is about to be repeated.
+        if (isBlank() && part.isRunning() && !part.isAwaitingRepeats() && port.lane(id) == this) {
+            port.forget(this);
+        }
+    }
+
+    private boolean isBlank() {
+        return position() == 1 && sessions.isEmpty() && !isHeld();
     }
 
     /** Holds the client's takes back while it keeps too much. */

@@ -243,7 +243,10 @@ final class LivePart {
             repeatPeriods++;
             context.timers.after(REPEAT_NANOS, () -> {
                 repeatPeriods--;
-                ports.values().forEach(LiveEnd::changed);
+                for (PortEnd port : ports.values()) {
+                    port.lanes().forEach(ClientLane::forgetIfBlank);
+                    port.changed();
+                }
             });
         }
     }

@@ -68,6 +68,13 @@ final class PortSession implements Session {
     }
 
     @Override
+    public void recall(long seq) {
+        if (lane != null) {
+            lane.recall(this, seq);
+        }
+    }
+
+    @Override
     public void done(long seq) {
         if (lane != null) {
             lane.done(this, seq);
@@ -180,6 +187,7 @@ final class PortSession implements Session {
         if (lane != null) {
             withdrawAll(lane);
             lane.sessions.remove(this);
+            lane.forgetIfBlank();
             lane = null;
         }
     }

@@ -10,6 +10,9 @@ public interface Session {
 
     void take(long seq, long timeoutNanos);
 
+    /** Answers with a kept outcome, or rejects. It needs no value, and never starts an operation. */
+    void recall(long seq);
+
     /** Lets the shard forget the client's outcomes up to and including {@code seq}. */
     void done(long seq);
 

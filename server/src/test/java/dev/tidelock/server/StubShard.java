@@ -111,6 +111,11 @@ final class StubShard implements Leadership, Engine {
             }
 
             @Override
+            public void recall(long seq) {
+                heard.add("recall " + seq);
+            }
+
+            @Override
             public void done(long seq) {
                 heard.add("done " + seq);
             }

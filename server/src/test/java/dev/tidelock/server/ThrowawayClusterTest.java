@@ -7,7 +7,10 @@ import dev.tidelock.client.Outcome;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,27 @@ class ThrowawayClusterTest {
             for (int i = 0; i < taken.size(); i++) {
                 assertThat(item(taken.get(i).join())).isEqualTo(Integer.toString(i));
             }
+        }
+    }
+
+    @Test
+    void aRestartedWriterListsItsKeptOutcomesWithoutTheirValues() {
+        try (var cluster = ThrowawayCluster.start();
+                var tidelock = Tidelock.connect(cluster.address())) {
+            cluster.deploy("orders", ORDERS.replace("10000", "2"));
+            List<Outcome> heard;
+            // A shared session never says done, like one that crashes.
+            try (PortWriter crashed =
+                    tidelock.writer("orders/in", SessionOptions.named("crane").keepingOutcomes())) {
+                assertThat(crashed.keptOutcomes()).isEmpty();
+                heard = List.of(
+                        crashed.put(Payload.json("1")),
+                        crashed.put(Payload.json("2")),
+                        crashed.put(Payload.json("3"), Duration.ZERO));
+            }
+
+            assertThat(heard.getLast()).isInstanceOf(Outcome.Refused.class);
+            assertThat(tidelock.writer("orders/in", "crane").keptOutcomes()).isEqualTo(heard);
         }
     }
 

@@ -57,7 +57,9 @@ public final class EndStore {
 
     /** How many acknowledged items would be lost with this end. */
     public long undelivered() {
-        return (holdsValue() ? 1 : 0) + items.size() + ledgers().stream().mapToLong(Ledger::keptItems).sum();
+        return (holdsValue() ? 1 : 0)
+                + items.size()
+                + ledgers().stream().mapToLong(Ledger::keptItems).sum();
     }
 
     /** Gives the effects that rebuild this end, with a buffer's items numbered from {@code firstIndex}. */

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Recall;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.Takes;
@@ -79,7 +80,8 @@ final class PortRoutes {
         }
 
         CompletableFuture<Reply> take() {
-            return operate(request(false).addTakes(takes(body.number("seq"), 1)));
+            return operate(request(false)
+                    .addTakes(Takes.newBuilder().setFirstSeq(body.number("seq")).setCount(1)));
         }
 
         CompletableFuture<Reply> done() {
@@ -102,12 +104,12 @@ final class PortRoutes {
             return Cancellable.compose(carry(request(true)), response -> {
                 Opened opened = response.getOpened();
                 long first = Math.max(opened.getDone(), body.number("after", 0)) + 1;
-                long count = opened.getIsPutPort() ? 0 : Math.min(KEPT_PER_PAGE, opened.getNextSeq() - first);
+                long count = Math.min(KEPT_PER_PAGE, opened.getNextSeq() - first);
                 if (count <= 0) {
                     return CompletableFuture.completedFuture(resumed(opened, Response.getDefaultInstance()));
                 }
-                return Cancellable.map(
-                        carry(request(false).addTakes(takes(first, (int) count))), kept -> resumed(opened, kept));
+                var recall = Recall.newBuilder().setFirstSeq(first).setCount((int) count);
+                return Cancellable.map(carry(request(false).setRecall(recall)), kept -> resumed(opened, kept));
             });
         }
 
@@ -131,10 +133,6 @@ final class PortRoutes {
         private CompletableFuture<Response> carry(Request.Builder request) {
             long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
             return forwarder.carry(request.build(), pass.grants(), Duration.ofMillis(timeoutMillis), thread);
-        }
-
-        private static Takes.Builder takes(long firstSeq, int count) {
-            return Takes.newBuilder().setFirstSeq(firstSeq).setCount(count);
         }
 
         private static Reply reply(Outcome outcome) {

@@ -45,11 +45,17 @@ public final class Batch {
         for (Takes run : request.getTakesList()) {
             takes += requireRun(run.getFirstSeq(), Integer.toUnsignedLong(run.getCount()));
         }
-        if (puts + takes > Limits.OPERATIONS_PER_CLIENT) {
-            throw Failure.TOO_LARGE.because("one request holds " + (puts + takes) + " operations; the limit is "
-                    + Limits.OPERATIONS_PER_CLIENT);
+        long operations = puts + takes;
+        if (request.hasRecall()) {
+            operations += requireRun(
+                    request.getRecall().getFirstSeq(),
+                    Integer.toUnsignedLong(request.getRecall().getCount()));
         }
-        bytes = (int) (1 + puts + takes + request.getPutsCount() + request.getTakesCount()) * BYTES_PER_OPERATION;
+        if (operations > Limits.OPERATIONS_PER_CLIENT) {
+            throw Failure.TOO_LARGE.because(
+                    "one request holds " + operations + " operations; the limit is " + Limits.OPERATIONS_PER_CLIENT);
+        }
+        bytes = (int) (1 + operations + request.getPutsCount() + request.getTakesCount()) * BYTES_PER_OPERATION;
         values = new Value[(int) puts];
         int next = 0;
         for (Puts run : request.getPutsList()) {
@@ -98,7 +104,11 @@ public final class Batch {
 
     /** Whether the shard has anything to do: a bare ping is none of its business. */
     public boolean isEmpty() {
-        return firstSeq() == 0 && request.getDone() == 0 && !request.getCancel() && !request.getForget();
+        return firstSeq() == 0
+                && request.getDone() == 0
+                && !request.getCancel()
+                && !request.getForget()
+                && !request.hasRecall();
     }
 
     void applyTo(Session session) {
@@ -126,6 +136,9 @@ public final class Batch {
         }
         if (request.getForget()) {
             session.forget();
+        }
+        for (int i = 0; i < request.getRecall().getCount(); i++) {
+            session.recall(request.getRecall().getFirstSeq() + i);
         }
     }
 

@@ -25,7 +25,8 @@ final class Exchange {
         operations = request.getPutsList().stream()
                         .mapToInt(Puts::getValuesCount)
                         .sum()
-                + request.getTakesList().stream().mapToInt(Takes::getCount).sum();
+                + request.getTakesList().stream().mapToInt(Takes::getCount).sum()
+                + request.getRecall().getCount();
     }
 
     /** Call it on {@code thread}. The result holds all responses, merged, up to the one that answers the request. */

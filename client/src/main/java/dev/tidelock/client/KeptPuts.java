@@ -1,0 +1,93 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.proto.Completed;
+import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.Recall;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads a writer's kept outcomes on a stream of its own, which leaves the writer's window alone. Runs on the loop. */
+final class KeptPuts implements Link.Listener {
+    private final Servers servers;
+    private final Link link;
+    private final Runnable ticker = this::tick;
+    private final CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
+    private final SortedMap<Long, Outcome> outcomes = new TreeMap<>();
+    private long unanswered;
+    private long waitedMillis;
+
+    KeptPuts(Servers servers, String port, String client) {
+        this.servers = servers;
+        link = new Link(
+                servers, Open.newBuilder().setPort(port).setClient(client).build(), this);
+    }
+
+    CompletableFuture<List<Outcome>> read() {
+        servers.loop().executor().execute(() -> {
+            servers.loop().addTicker(ticker);
+            link.start();
+        });
+        return result;
+    }
+
+    @Override
+    public void onOpened(Opened opened) {
+        outcomes.clear();
+        unanswered = opened.getNextSeq() - opened.getDone() - 1;
+        link.send(Request.newBuilder()
+                .setRecall(Recall.newBuilder().setFirstSeq(opened.getDone() + 1).setCount((int) unanswered))
+                .build());
+    }
+
+    @Override
+    public void onResponse(Response response) {
+        for (Completed run : response.getCompletedList()) {
+            for (int i = 0; i < run.getStepsCount(); i++) {
+                long seq = run.getFirstSeq() + i;
+                outcomes.put(seq, new Outcome.Completed(seq, run.getSteps(i), run.getNegotiated(), null));
+            }
+            unanswered -= run.getStepsCount();
+        }
+        // One that is rejected was released meanwhile.
+        for (NotCompleted answer : response.getNotCompletedList()) {
+            if (answer.hasRefused()) {
+                outcomes.put(answer.getSeq(), new Outcome.Refused(answer.getSeq(), answer.getRefused()));
+            }
+            unanswered--;
+        }
+        if (unanswered == 0) {
+            stop();
+            result.complete(List.copyOf(outcomes.values()));
+        }
+    }
+
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void onFailed(TidelockException error) {
+        stop();
+        result.completeExceptionally(error);
+    }
+
+    private void tick() {
+        waitedMillis += Loop.TICK_MILLIS;
+        if (waitedMillis > servers.options().connectTimeout().toMillis()) {
+            onFailed(new TidelockException(
+                    TidelockException.Code.UNREACHABLE, "cannot read the kept outcomes: " + link.trouble()));
+        } else {
+            link.tick(true);
+        }
+    }
+
+    private void stop() {
+        link.stop();
+        servers.loop().removeTicker(ticker);
+    }
+}

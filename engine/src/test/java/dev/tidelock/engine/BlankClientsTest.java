@@ -1,0 +1,149 @@
+package dev.tidelock.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Clients that open a port and settle nothing. The connector is one lossy channel from "in" to "out". */
+class BlankClientsTest {
+    private static final Duration MOMENT = Duration.ofMillis(50);
+    private static final Duration LONG = Duration.ofSeconds(2);
+
+    private final ShardState state = ShardState.empty(1);
+    private final List<Value> taken = new ArrayList<>();
+    private long term = 1;
+    private long nowNanos;
+    private Engine engine = state.lead(term, nowNanos);
+
+    BlankClientsTest() {
+        List<End> ends =
+                List.of(new End(End.Kind.PUT, "in", 0, false, null), new End(End.Kind.TAKE, "out", 0, true, null));
+        Fragment fragment = new Fragment(0, 1, 0, List.of("in"), List.of(), ends, List.of());
+        engine.admin().install(new Part("c", 1, 1, List.of(fragment), List.of()), List.of(), () -> {});
+        run(MOMENT);
+    }
+
+    @Test
+    void onlyAClientWithASessionOrAnOutcomeIsRemembered() {
+        Session rejected = open("in", "rejected");
+        Session settled = open("in", "settled");
+        Session withdrawn = open("out", "withdrawn");
+        open("out", "connected");
+        rejected.take(1, Session.NO_TIMEOUT);
+        settled.put(1, Value.NULL, Session.NO_TIMEOUT);
+        run(MOMENT);
+        withdrawn.take(1, Session.NO_TIMEOUT);
+        run(MOMENT);
+
+        List.of(rejected, settled, withdrawn).forEach(Session::close);
+        run(MOMENT);
+
+        assertThat(clients()).containsExactlyInAnyOrder("settled", "connected");
+        failOver();
+        run(LONG);
+        assertThat(clients()).containsExactly("settled");
+    }
+
+    @Test
+    void aClientThatResumesKeepsItsPlace() {
+        open("out", "reader");
+        engine.open("c", "out", "reader", true, new Listener()).take(1, Session.NO_TIMEOUT);
+        run(MOMENT);
+        open("in", "writer").put(1, Value.NULL, Session.NO_TIMEOUT);
+        run(MOMENT);
+
+        assertThat(taken).containsExactly(Value.NULL);
+    }
+
+    @Test
+    void aFirstTakeIsAwaitedAfterAFailover() {
+        assertAwaitsFirstTakeAfter(this::failOver);
+    }
+
+    @Test
+    void aFirstTakeIsAwaitedAfterALongFreeze() {
+        assertAwaitsFirstTakeAfter(() -> {
+            engine.admin().freeze(1, true, () -> {});
+            run(LONG);
+            engine.admin().freeze(1, false, () -> {});
+        });
+    }
+
+    private void assertAwaitsFirstTakeAfter(Runnable interruption) {
+        open("out", "reader").take(1, Session.NO_TIMEOUT);
+        run(MOMENT);
+        interruption.run();
+
+        open("out", "reader").close();
+        open("in", "writer").put(1, Value.NULL, Session.NO_TIMEOUT);
+        run(MOMENT);
+        open("out", "reader").take(1, Session.NO_TIMEOUT);
+        run(MOMENT);
+
+        assertThat(taken).containsExactly(Value.NULL);
+    }
+
+    private Session open(String port, String client) {
+        return engine.open("c", port, client, false, new Listener());
+    }
+
+    private void failOver() {
+        engine = state.lead(++term, nowNanos);
+    }
+
+    private void run(Duration duration) {
+        for (long millis = 0; millis < duration.toMillis(); millis++) {
+            nowNanos += 1_000_000;
+            Turn turn = engine.turn(nowNanos);
+            ByteString record = turn.record();
+            if (record != null) {
+                state.apply(record);
+                turn.onCommit();
+            }
+        }
+    }
+
+    private List<String> clients() {
+        return engine.admin().report().getFirst().ends().stream()
+                .flatMap(end -> end.clients().stream())
+                .map(PartReport.ClientReport::client)
+                .toList();
+    }
+
+    private final class Listener implements Caller {
+        @Override
+        public void opened(Operation operation, long nextSeq, long done) {}
+
+        @Override
+        public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
+            if (value != null) {
+                taken.add(value);
+            }
+        }
+
+        @Override
+        public void refused(long seq, String reason) {}
+
+        @Override
+        public void unknown(long seq, String reason) {}
+
+        @Override
+        public void rejected(long seq, Problem problem, String message) {}
+
+        @Override
+        public void doneSaved(long seq) {}
+
+        @Override
+        public void failed(Problem problem, String message) {}
+    }
+}
