@@ -90,9 +90,9 @@ abstract sealed class BufferHalf {
             if (!heard) {
                 heard = true;
                 sent = credit.getReceived();
-            } else if (end.reserved > 0 && credit.getLimit() > end.credit) {
+            } else if (credit.getLimit() > end.credit && fillsByRounds()) {
                 long granted = credit.getLimit() - end.credit;
-                recentCredit += granted;
+                recentCredit += granted; end.changed();
                 context.timers.after(RECENT_NANOS, () -> recentCredit -= granted);
             }
             end.credit = credit.getLimit();
@@ -100,6 +100,10 @@ abstract sealed class BufferHalf {
             end.lane.refresh();
             end.region.part.noteActivity();
             sendSaved();
+        }
+
+        private boolean fillsByRounds() {
+            return end.region.subtree.pieces().size() > 1 && end.buffer.capacity() >= 2 * Round.MOST_STEPS_ON_CREDIT;
         }
 
         private void sendSaved() {

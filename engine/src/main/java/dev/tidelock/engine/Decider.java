@@ -22,7 +22,7 @@ final class Decider {
     private static final int LONG_ROUTE_HOPS = 8;
 
     private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(125);
-    private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** A lost link ends a round much sooner. This is for a voter that is connected but cannot commit. */

@@ -114,7 +114,7 @@ abstract class LiveEnd {
 
     /** Whether rounds count on all the places that are free. */
     boolean isOverbooked() {
-        return reserved > 0 && free <= reserved;
+        return free <= reserved && expectedRoom() > 0;
     }
 
     /** Places that are likely to be free by the time that a round begun now is decided. */
