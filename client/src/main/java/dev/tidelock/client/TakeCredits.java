@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class TakeCredits {
     private static final int MIN_STOCK = 64;
+    private static final long AT_ONCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long TOO_SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long TOO_LATE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -27,7 +28,10 @@ public final class TakeCredits {
             return 0;
         }
         long nowNanos = System.nanoTime();
-        if (nowNanos - toppedUpNanos < TOO_SOON_NANOS) {
+        if (nowNanos - toppedUpNanos < AT_ONCE_NANOS) {
+            // The whole stock went in one batch, so items are queueing for takes.
+            stock = Math.min(maxStock, stock * 8);
+        } else if (nowNanos - toppedUpNanos < TOO_SOON_NANOS) {
             stock = Math.min(maxStock, stock * 2);
         } else if (nowNanos - toppedUpNanos > TOO_LATE_NANOS) {
             stock = Math.min(maxStock, Math.max(MIN_STOCK, stock / 2));

@@ -76,9 +76,7 @@ final class BufferEnd extends OwnEnd {
     /** Credit that is on its way. Without it, every place would idle for the length of a round before it is filled. */
     @Override
     long expectedRoom() {
-        return half instanceof BufferHalf.Writing writing
-                ? writing.recentCredit
-                : 0;
+        return half instanceof BufferHalf.Writing writing ? writing.recentCredit : 0;
     }
 
     @Override

@@ -55,6 +55,10 @@ abstract sealed class BufferHalf {
         /** Places granted lately. While the reader keeps up, as many more are on their way. */
         long recentCredit;
 
+        /** Items go an eighth of the buffer at a time, or a full one would move as a lump, with one stage working at a time. */
+        private static final int LEAST_AT_A_TIME = 128;
+
+        private final Chore sendRest = new Chore(context.timers.afterMillis(2), this::sendSaved);
         private long saved;
         private long sent;
         private boolean heard;
@@ -92,7 +96,8 @@ abstract sealed class BufferHalf {
                 sent = credit.getReceived();
             } else if (credit.getLimit() > end.credit && fillsByRounds()) {
                 long granted = credit.getLimit() - end.credit;
-                recentCredit += granted; end.changed();
+                recentCredit += granted;
+                end.changed();
                 context.timers.after(RECENT_NANOS, () -> recentCredit -= granted);
             }
             end.credit = credit.getLimit();
@@ -109,9 +114,13 @@ abstract sealed class BufferHalf {
         private void sendSaved() {
             var items = end.store.items();
             sent = Math.max(sent, items.start());
-            while (heard && sent < saved && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)) {
+            long stop = Math.min(saved, sent + Math.max(LEAST_AT_A_TIME, end.buffer.capacity() / 8));
+            if (heard && stop < saved) {
+                sendRest.schedule();
+            }
+            while (heard && sent < stop && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)) {
                 Messages.Items.Builder message = items().setFirst(sent);
-                for (long bytes = 0; sent < saved && bytes < MESSAGE_BYTES; sent++) {
+                for (long bytes = 0; sent < stop && bytes < MESSAGE_BYTES; sent++) {
                     message.addItems(Wire.item(items.at(sent)));
                     bytes += items.at(sent).size();
                 }

@@ -16,17 +16,22 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a shard's engine for one term, on a thread of its own: inputs, a turn, its frames and record, its commit. */
+/**
+ * Runs a shard's engine for one term, on a thread of its own: inputs, a turn, its frames and record, its commit. While
+ * that thread sleeps, the network thread that brings a small frame takes the turn itself, so a relay wakes nobody.
+ */
 public final class EngineHost implements Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
     private static final long CLOCK_ORIGIN = System.nanoTime();
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
     private static final long MAX_SLEEP_NANOS = 1_000_000_000;
+    private static final int SMALL_FRAME_BYTES = 256 << 10;
     private static final long NO_ROOM_SLEEP_NANOS = 5_000_000;
 
     /** What a host needs from the server around it. */
@@ -52,17 +57,21 @@ public final class EngineHost implements Leadership {
     private final Queue<Appended> committed = new ConcurrentLinkedQueue<>();
     private volatile boolean ended;
     private volatile boolean wakeOnInput;
+    private final ReentrantLock turning = new ReentrantLock();
 
     // Guarded by endActions.
     private final Set<Runnable> endActions = new LinkedHashSet<>();
     private boolean finished;
 
-    // Owned by the engine's thread.
+    // Guarded by turning.
     private final Map<String, Long> fences;
     private final Queue<Runnable> afterBatch = new ArrayDeque<>();
     private final Pacing pacing = new Pacing();
     private int uncommittedRecords;
     private long uncommittedBytes;
+    private long sleepsUntilNanos;
+    /** Whether the engine may have had input that did not come through the inbox. */
+    private boolean stirred = true;
 
     EngineHost(int shard, long term, Engine engine, Map<String, Long> fences, Surroundings surroundings, Tally tally) {
         this.shard = shard;
@@ -111,18 +120,44 @@ public final class EngineHost implements Leadership {
             return false;
         }
         inbox.add(bytes, task);
-        if (wakeOnInput) {
-            wakeOnInput = false;
-            LockSupport.unpark(thread);
-        }
+        wake();
         return true;
     }
 
     void receive(ByteString frame) {
         if (inbox.overflowing()) {
             tally.framesDropped.increment();
-        } else {
-            submit(frame.size(), receiver -> receiver.receive(frame));
+        } else if (!ended) {
+            inbox.add(frame.size(), receiver -> receiver.receive(frame));
+            if (inbox.bytes() > SMALL_FRAME_BYTES || !turnHere()) {
+                wake();
+            }
+        }
+    }
+
+    private void wake() {
+        if (wakeOnInput) {
+            wakeOnInput = false;
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Returns whether the engine's thread can sleep on. */
+    private boolean turnHere() {
+        if (!wakeOnInput || !turning.tryLock()) {
+            return false;
+        }
+        try {
+            if (ended || uncommittedRecords > 0 || nowNanos() < pacing.nextTurnNanos(0)) {
+                return false;
+            }
+            turn(surroundings.group());
+            return !stirred && inbox.isEmpty() && engine.nextTurnNanos() >= sleepsUntilNanos;
+        } catch (RuntimeException | Error e) {
+            broke(e);
+            return false;
+        } finally {
+            turning.unlock();
         }
     }
 
@@ -181,25 +216,30 @@ public final class EngineHost implements Leadership {
     }
 
     private void run() {
+        turning.lock();
         try {
             serve(surroundings.group());
         } catch (RuntimeException | Error e) {
-            LOG.error(
-                    "Shard {} broke an invariant in term {}, and gives up the lead. What it had not saved is dropped."
-                            + " This is a bug; please report it.",
-                    shard,
-                    term,
-                    e);
-            ended = true;
-            tally.engineFailures.increment();
-            surroundings.broke(this);
+            broke(e);
         } finally {
             finish();
+            turning.unlock();
         }
     }
 
+    private void broke(Throwable cause) {
+        LOG.error(
+                "Shard {} broke an invariant in term {}, and gives up the lead. What it had not saved is dropped."
+                        + " This is a bug; please report it.",
+                shard,
+                term,
+                cause);
+        end();
+        tally.engineFailures.increment();
+        surroundings.broke(this);
+    }
+
     private void serve(Group group) {
-        boolean stirred = true;
         while (!ended) {
             stirred |= answerCommitted();
             long now = nowNanos();
@@ -209,21 +249,28 @@ public final class EngineHost implements Leadership {
             } else if (now < allowed) {
                 LockSupport.parkNanos(allowed - now);
             } else if (stirred || !inbox.isEmpty() || engine.nextTurnNanos() <= now) {
-                stirred = turn(group);
+                turn(group);
             } else {
-                // Set before the last look at the inbox, so that an input either is seen or wakes the thread.
-                wakeOnInput = true;
-                if (inbox.isEmpty()) {
-                    LockSupport.parkNanos(Math.min(engine.nextTurnNanos() - now, MAX_SLEEP_NANOS));
-                }
-                wakeOnInput = false;
+                sleep(now);
             }
         }
         answerCommitted();
     }
 
-    /** Returns whether anything ran after the turn that may have given the engine more input. */
-    private boolean turn(Group group) {
+    private void sleep(long now) {
+        sleepsUntilNanos = Math.min(engine.nextTurnNanos(), now + MAX_SLEEP_NANOS);
+        long sleepNanos = sleepsUntilNanos - now;
+        // Set before the last look at the inbox, so that an input either is seen or wakes the thread.
+        wakeOnInput = true;
+        turning.unlock();
+        if (inbox.isEmpty()) {
+            LockSupport.parkNanos(sleepNanos);
+        }
+        turning.lock();
+        wakeOnInput = false;
+    }
+
+    private void turn(Group group) {
         long began = nowNanos();
         int inputs = inbox.runBatch(engine);
         Turn turn = engine.turn(nowNanos());
@@ -235,11 +282,10 @@ public final class EngineHost implements Leadership {
         if (record != null) {
             append(group, new Appended(turn, record.size(), nowNanos()), record);
         }
-        pacing.turned(began, inputs, record != null || !frames.isEmpty());
-        boolean flushed = runAfterBatch();
+        pacing.turned(began, inputs, record != null);
+        stirred = runAfterBatch();
         tally.framesSent.add(frames.size());
         tally.turnNanos.add(nowNanos() - began);
-        return flushed;
     }
 
     private void append(Group group, Appended appended, ByteString record) {

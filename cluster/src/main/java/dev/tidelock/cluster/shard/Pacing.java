@@ -1,7 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 /**
- * How long a shard lets inputs gather after a turn that sent or logged something. A record costs three fsyncs and four
+ * How long a shard lets inputs gather after a turn that logged something. A record costs three fsyncs and four
  * messages whatever it holds, so a busy shard makes fewer and larger ones, while a quiet one adds no delay.
  */
 final class Pacing {
