@@ -8,12 +8,16 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The writing or reading end of a buffer. Its one lane is the buffer's free places, or its items. */
 final class BufferEnd extends OwnEnd {
     /** After so many rounds in a row have relied on the buffer's fill, its other end gets a turn. */
     private static final int REASON_ROUNDS_IN_A_ROW = 8;
+
+    /** Long enough for the other end's offer to reach a decider elsewhere, and for a prepare to come back. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     final Buffer buffer;
     final Lane lane;
@@ -82,6 +86,21 @@ final class BufferEnd extends OwnEnd {
     @Override
     boolean isOverLimit() {
         return store.items().bytes() > Limits.BUFFER_BYTES;
+    }
+
+    /** A break that ends within the turn is none: the next round would be here before the other end's region has run. */
+    @Override
+    void release(Hold hold, boolean happened) {
+        super.release(hold, happened);
+        if (hold.role() == Hold.Role.REASON && reasons == 0) {
+            int rounds = reasonRounds;
+            region.context.timers.after(TURN_NANOS, () -> {
+                if (reasonRounds == rounds) {
+                    reasonRounds = 0;
+                    changed();
+                }
+            });
+        }
     }
 
     @Override

@@ -24,6 +24,10 @@ final class Claims {
     private boolean shortRound;
     private long pauseNanos = WAIT_NANOS;
     private int nextExamined;
+    /** What has waited since this ticket had a claim that did not help, and gets no other until the pause is over. */
+    private long futileTicket;
+
+    private long pausedUntilNanos = Long.MIN_VALUE;
 
     Claims(Region region) {
         this.region = region;
@@ -70,14 +74,21 @@ final class Claims {
         context.count(Counter.CLAIMS);
         tellChildren(Messages.Claim.newBuilder().setNanos(turnNanos).build());
         context.timers.after(turnNanos, () -> {
-            // A claim that did not help is tried less and less often.
-            boolean helped = starved == null || !hasWaitedSince(starved, ticket);
-            pauseNanos = helped ? WAIT_NANOS : Math.min(LONGEST_PAUSE_NANOS, 2 * pauseNanos);
-            context.timers.after(pauseNanos - WAIT_NANOS, () -> {
-                watching = false;
-                shortRound = false;
-            });
+            // A claim that did not help is tried less and less often, but a new request does not wait for that.
+            if (starved != null && hasWaitedSince(starved, ticket)) {
+                pauseNanos = Math.min(LONGEST_PAUSE_NANOS, 2 * pauseNanos);
+                pausedUntilNanos = context.nowNanos + pauseNanos;
+                futileTicket = ticket;
+            } else if (!isPausing()) {
+                pauseNanos = WAIT_NANOS;
+            }
+            watching = false;
+            shortRound = false;
         });
+    }
+
+    private boolean isPausing() {
+        return context.nowNanos < pausedUntilNanos;
     }
 
     /** An end that has waited since then, and lacks only ends that lower fragments keep using. */
@@ -86,11 +97,14 @@ final class Claims {
         int examined = 0;
         for (int seen = 0; seen < view.size() && examined < ENDS_EXAMINED_AT_A_TIME; seen++) {
             nextExamined = (nextExamined + 1) % view.size();
-            if (view.ready(nextExamined) && hasWaitedSince(view.end(nextExamined), ticket)) {
+            LiveEnd end = view.end(nextExamined);
+            if (view.ready(nextExamined)
+                    && hasWaitedSince(end, ticket)
+                    && !(isPausing() && hasWaitedSince(end, futileTicket))) {
                 examined++;
                 if (view.automaton.explain(nextExamined).stream()
                         .anyMatch(obstacle -> isBusy(view, obstacle, ticket))) {
-                    return view.end(nextExamined);
+                    return end;
                 }
             }
         }

@@ -35,7 +35,7 @@ abstract class LiveEnd {
     int uses;
     int reasons;
 
-    /** Rounds that have relied on the end since it last had no reasons. */
+    /** Rounds that have relied on the end with hardly a break. Only a buffer starts it afresh. */
     int reasonRounds;
 
     boolean broken;
@@ -167,7 +167,7 @@ abstract class LiveEnd {
     void release(Hold hold, boolean happened) {
         switch (hold.role()) {
             case USE -> uses--;
-            case REASON -> reasonRounds = --reasons == 0 ? 0 : reasonRounds;
+            case REASON -> reasons--;
             case ROOM -> reserved--;
         }
         if (!happened && hold.role() != Hold.Role.ROOM) {
