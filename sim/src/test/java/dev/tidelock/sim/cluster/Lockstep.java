@@ -103,7 +103,11 @@ final class Lockstep {
     }
 
     Host hostOf(String port) {
-        return host(requireNonNull(plan.portShards().get(port)));
+        return host(shardOf(port));
+    }
+
+    int shardOf(String port) {
+        return requireNonNull(plan.portShards().get(port));
     }
 
     /** Starts a new term. The old leader stands still, and can never commit again. */

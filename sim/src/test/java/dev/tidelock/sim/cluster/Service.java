@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class Service implements Caller {
     final Session session;
     final List<Value> taken = new ArrayList<>();
-    /** When each completion was heard. */
-    final List<Long> completedMillis = new ArrayList<>();
 
     private final Lockstep cluster;
+    private final List<Long> completedMillis = new ArrayList<>();
     private final List<String> heard = new ArrayList<>();
     private long sent;
     private long settled;
@@ -40,13 +39,17 @@ final class Service implements Caller {
         session.take(++sent, Session.NO_TIMEOUT);
     }
 
-    /** Says done for what has completed, and sends more until so many operations are open. */
     void keepOpen(int window) {
+        keepOpen(window, item(0));
+    }
+
+    /** Says done for what has completed, and sends more until so many operations are open. */
+    void keepOpen(int window, Value item) {
         if (operation != null && sent - settled < window) {
             session.done(settled);
             while (sent - settled < window) {
                 if (operation == Operation.PUT) {
-                    put(item(sent + 1));
+                    put(item);
                 } else {
                     take();
                 }
@@ -56,6 +59,17 @@ final class Service implements Caller {
 
     int completions() {
         return completedMillis.size();
+    }
+
+    /** The longest time without a completion, from then until now. */
+    long longestGapMillis(long fromMillis) {
+        long longest = 0;
+        long last = fromMillis;
+        for (long millis : completedMillis) {
+            longest = Math.max(longest, millis - last);
+            last = Math.max(last, millis);
+        }
+        return Math.max(longest, cluster.millis() - last);
     }
 
     /** Lets 50 ms pass, and returns what was heard since the last call. */

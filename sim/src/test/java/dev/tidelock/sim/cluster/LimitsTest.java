@@ -1,0 +1,138 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Session;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each of the engine's limits, just inside and just past it. One object stands for all large items, to save memory. */
+class LimitsTest {
+    private static final int MEBIBYTE = 1 << 20;
+    private static final Value LARGE = bytes(MEBIBYTE);
+    private static final String PIPE = "(in, out) { sync(in, out) }";
+
+    @Test
+    void aValue() {
+        Lockstep cluster = new Lockstep(PIPE, "in=0 out=1");
+        Service in = cluster.open("in");
+        Service out = cluster.open("out");
+        out.take();
+        in.session.put(1, bytes(Limits.VALUE_BYTES + 1), Session.NO_TIMEOUT);
+        in.put(bytes(Limits.VALUE_BYTES));
+        assertThat(in.hears()).containsExactly("1 TOO_LARGE", "1 completed");
+        assertThat(out.taken).containsExactly(bytes(Limits.VALUE_BYTES));
+    }
+
+    @Test
+    void operationsPastDone() {
+        Lockstep cluster = new Lockstep(PIPE, "");
+        Service out = cluster.open("out");
+        int limit = Limits.OPERATIONS_PER_CLIENT;
+        IntStream.rangeClosed(0, limit).forEach(_ -> out.take());
+        out.session.take(Long.MAX_VALUE, Session.NO_TIMEOUT);
+        assertThat(out.hears()).containsExactly((limit + 1) + " TOO_MANY", Long.MAX_VALUE + " TOO_MANY");
+
+        cluster.open("in").put(Service.item(1));
+        assertThat(out.hears()).containsExactly("1 completed");
+        out.session.done(1);
+        out.session.take(limit + 1, Session.NO_TIMEOUT);
+        assertThat(out.hears()).isEmpty();
+    }
+
+    @Test
+    void waitingBytesLeaveRoomForAnotherClientsFirstPut() {
+        Lockstep cluster = new Lockstep(PIPE, "");
+        Service in = cluster.open("in");
+        long fitting = Limits.WAITING_BYTES / MEBIBYTE;
+        LongStream.rangeClosed(0, fitting).forEach(_ -> in.put(LARGE));
+        assertThat(in.hears()).containsExactly((fitting + 1) + " TOO_MANY");
+
+        Service other = cluster.open("in", "other");
+        other.put(LARGE);
+        other.put(LARGE);
+        assertThat(other.hears()).containsExactly("2 TOO_MANY");
+
+        in.session.close();
+        other.session.put(2, LARGE, Session.NO_TIMEOUT);
+        assertThat(other.hears()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 out=1"})
+    void aReaderThatNeverSaysDoneIsHeldBackAlone(String placement) {
+        Lockstep cluster = new Lockstep(PIPE, placement);
+        Service in = cluster.open("in");
+        Service hoarder = cluster.open("out", "hoarder");
+        IntStream.range(0, 200).forEach(_ -> hoarder.take());
+        cluster.run(1000, () -> in.keepOpen(1, LARGE));
+        long kept = hoarder.completions();
+        assertThat(kept).isEqualTo(Limits.KEPT_BYTES / MEBIBYTE + 1);
+
+        Service other = cluster.open("out", "other");
+        other.take();
+        assertThat(other.hears()).containsExactly("1 completed");
+        hoarder.session.done(kept);
+        cluster.run(100, () -> in.keepOpen(1, LARGE));
+        assertThat((long) hoarder.completions()).isGreaterThan(kept);
+    }
+
+    @Test
+    void manyReadersThatNeverSayDoneShareOneLimit() {
+        Lockstep cluster = new Lockstep(PIPE, "");
+        Service in = cluster.open("in");
+        List<Service> hoarders = IntStream.range(0, 8)
+                .mapToObj(number -> cluster.open("out", "hoarder-" + number))
+                .toList();
+        hoarders.forEach(hoarder -> IntStream.range(0, 100).forEach(_ -> hoarder.take()));
+        cluster.run(500, () -> in.keepOpen(16, LARGE));
+        long limit = Limits.CONNECTOR_KEPT_BYTES / MEBIBYTE;
+        assertThat((long) in.completions()).isBetween(limit, limit + hoarders.size());
+
+        Service modest = cluster.open("out", "modest");
+        modest.take();
+        assertThat(modest.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void clientsOfAPort() {
+        Lockstep cluster = new Lockstep(PIPE, "");
+        Service first = cluster.open("in", "client-0");
+        IntStream.range(1, Limits.CLIENTS_PER_PORT).forEach(number -> cluster.open("in", "client-" + number));
+        assertThat(cluster.open("in", "late").hears()).containsExactly("TOO_MANY");
+        assertThat(cluster.open("in", "client-1").hears()).isEmpty();
+
+        first.session.forget();
+        assertThat(cluster.open("in", "late").hears()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 out=1"})
+    void bytesInABufferHoldWritersBackThoughPlacesAreFree(String placement) {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<1000>(in, out) }", placement);
+        Service in = cluster.open("in");
+        cluster.run(2000, () -> in.keepOpen(1, LARGE));
+        long limit = Limits.BUFFER_BYTES / MEBIBYTE;
+        long accepted = in.completions();
+        // Each half of a split buffer has the limit to itself.
+        assertThat(accepted).isBetween(limit, placement.isEmpty() ? limit + 1 : 2 * limit + 2);
+
+        Service out = cluster.open("out");
+        cluster.run(200, () -> {
+            out.keepOpen(1);
+            in.keepOpen(1, LARGE);
+        });
+        assertThat((long) in.completions()).isGreaterThan(accepted);
+    }
+
+    private static Value bytes(int size) {
+        return new Value(ByteString.copyFrom(new byte[size]), true);
+    }
+}
