@@ -1,0 +1,99 @@
+"""Starts a cluster, probes its interface, drives it through faults, and judges the record."""
+
+import argparse
+import asyncio
+import gc
+import os
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from .cases import CASES
+from .cluster import Cluster, Stuck
+from .drive import drive
+from .faults import KINDS
+from .judge import judge
+from .probes import run_probes
+from .record import Finding, Record, operations_of
+from .waits import check_waits, longest_waits
+
+
+def _options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, epilog=(
+        "Exits with 1 if a promise is broken or the interface differs, and with 4 if only a time limit was missed."))
+    parser.add_argument("--seed", type=int, default=1, help="picks the faults and what clients do")
+    parser.add_argument("--seconds", type=float, default=120, help="of faults; each kind happens at least once")
+    parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=", ".join(KINDS))
+    parser.add_argument("--only", choices=["probes", "faults"], help="run one half")
+    parser.add_argument("--port", type=int, default=24000, help="the first of about 20 loopback ports")
+    parser.add_argument("--record", type=Path, help="judge this record of an earlier run, with no cluster")
+    return parser.parse_args()
+
+
+async def _run(options: argparse.Namespace, folder: Path, record: Record) -> list[Finding]:
+    cluster = Cluster(folder, options.port)
+    findings: list[Finding] = []
+    try:
+        await cluster.up()
+        await cluster.await_health()
+        if options.only != "faults":
+            findings += await run_probes(cluster)
+        if options.only != "probes":
+            await drive(cluster, record, options.seed, options.faults, options.seconds)
+    except Stuck as stuck:
+        findings.append(Finding("progress", str(stuck)))
+    finally:
+        await cluster.down()
+        record.save(folder / "record.jsonl")
+    return findings
+
+
+def _print(title: str, findings: list[Finding]) -> None:
+    print(f"{title}: {len(findings)} {dict(Counter(finding.rule for finding in findings)) or ''}")
+    shown: Counter[str] = Counter()
+    for finding in findings:
+        shown[finding.rule] += 1
+        if shown[finding.rule] <= 8 or finding.rule == "interface":
+            print(f"  [{finding.rule}] {finding.text}")
+
+
+def _report(record: Record, findings: list[Finding]) -> int:
+    operations = operations_of(record)
+    if operations:
+        findings = findings + judge(record, operations, CASES)
+        print(f"{len(record.exchanges)} requests, by status {dict(Counter(e.status for e in record.exchanges))}")
+        print(f"{len(operations)} operations, {len({each.step for each in operations} - {None})} steps, "
+              f"{len(CASES)} connectors, {len(record.faults)} faults")
+        print(f"Longest wait of a put on the surviving side, and the machine's load on {os.cpu_count()} cores:")
+    for fault, wait_s, put in longest_waits(record, operations):
+        print(f"  {fault.kind:14} {','.join(fault.victims):6} {wait_s:5.2f} s  load {fault.machine_load:5.1f}  {put}")
+    late = list(check_waits(record, operations))
+    _print("Missed time limits", late)
+    _print("Broken promises and differences from the interface", findings)
+    return 1 if findings else 4 if late else 0
+
+
+def main() -> int:
+    options = _options()
+    if options.record:
+        return _report(Record.load(options.record), [])
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    gc.set_threshold(700, 10, 10**9)  # A full collection over the record would be timed as the cluster's wait.
+    folder = Path(tempfile.mkdtemp(prefix="tidelock-audit-"))
+    print(f"Seed {options.seed}, in {folder}", flush=True)
+    record = Record()
+    code = _report(record, asyncio.run(_run(options, folder, record)))
+    if code == 0:
+        shutil.rmtree(folder)
+    else:
+        print(f"The record, the connectors and the servers' logs are kept in {folder}")
+    return code
+
+
+sys.exit(main())

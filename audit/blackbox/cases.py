@@ -1,0 +1,104 @@
+"""The connectors under test: their text, where they run, who uses them, and what they mean."""
+
+import re
+from dataclasses import dataclass, field, replace
+
+from .clients import Role
+from .meanings import (Meaning, alternates, buffer, carries, conserves, in_turn, latest, loses_only_unread,
+                       loses_only_when_full, passes_if, prefers_buffer, shapes)
+from .record import Operation
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    treo: str
+    roles: list[Role]
+    meanings: list[Meaning]
+    sites: dict[str, str] = field(default_factory=dict)
+    runs_dry: bool = True
+
+
+def treo(ports: str, body: str) -> str:
+    imports = sorted(set(re.findall(r"(?:^|\s)(\w+)[<(]", body)))
+    return "".join(f"import reo.{name};\n" for name in imports) + f"main({ports}) {{ {body} }}\n"
+
+
+def _put(port: str, clients: int = 1, pause_s: float = 0.05, spoiled_share: float = 0) -> Role:
+    return Role("put", port, clients, pause_s=pause_s, spoiled_share=spoiled_share)
+
+
+def _take(port: str, clients: int = 1, pause_s: float = 0.04) -> Role:
+    return Role("take", port, clients, pause_s=pause_s)
+
+
+def _is_small(put: Operation) -> bool:
+    return bool(put.value.get("n", 100) < 50)
+
+
+def _is_spoiled(put: Operation) -> bool:
+    return "n" not in put.value
+
+
+_CUT = [
+    Case("fan", treo("in, x, y, z, log", "sync(in, x) sync(in, y) sync(in, z) fifo<8>(in, log)"),
+         [_put("in", 2), _take("x", 2), _take("y"), _take("z"), _take("log")],
+         [shapes("in x y z", "log"), carries("in", "x y z"), buffer("in", "log", 8)],
+         {"in": "a", "x": "a", "y": "b", "z": "c", "log": "b"}),
+    Case("merge", treo("p, q, r, out", "merger(p, q, r, out)"),
+         [_put("p"), _put("q", 2), _put("r"), _take("out", 2)],
+         [shapes("p out", "q out", "r out"), carries("p q r", "out")], {"p": "a", "q": "b", "r": "c", "out": "b"}),
+    Case("route", treo("in, x, y, z", "xrouter(in, x, y, z)"), [_put("in", 2), _take("x"), _take("y"), _take("z")],
+         [shapes("in x", "in y", "in z"), carries("in", "x y z")], {"in": "c", "x": "a", "y": "b", "z": "c"}),
+    Case("barrier", treo("p, q, x, y", "barrier(p, q, x, y)"), [_put("p"), _put("q"), _take("x"), _take("y")],
+         [shapes("p q x y"), carries("p", "x"), carries("q", "y")], {"p": "a", "q": "b", "x": "c", "y": "a"}),
+    Case("diamond", treo("in, x, y", "sync(in, x) sync(in, y) syncdrain(x, y)"), [_put("in"), _take("x"), _take("y")],
+         [shapes("in x y"), carries("in", "x y")], {"in": "a", "x": "b", "y": "c"}),
+    Case("alternate", treo("p, q, r, out", "alternator(p, q, r, out)"), [_put("p"), _put("q"), _put("r"), _take("out")],
+         [shapes("p q r out", "out"), alternates(["p", "q", "r"], "out")], {"p": "a", "q": "b", "r": "c", "out": "b"}),
+    Case("turns", treo("p, q, r", "sequencer(p, q, r)"), [_put("p"), _put("q"), _put("r")],
+         [shapes("p", "q", "r"), in_turn("p", "q", "r")], {"p": "a", "q": "b", "r": "c"}),
+    Case("lossy", treo("in, out", "lossy(in, out)"),
+         [_put("in", pause_s=0.7), Role("take", "out", window=1, pause_s=0.3, steady=True)],
+         [shapes("in", "in out"), carries("in", "out"), loses_only_unread("in", "out")], {"in": "a", "out": "c"}),
+    Case("overflow", treo("in, out", "lossy(in, mid) fifo<3>(mid, out)"), [_put("in"), _take("out", pause_s=0.05)],
+         [shapes("in", "out"), loses_only_when_full("in", "out", 3)], {"in": "b", "mid": "c", "out": "a"}),
+    Case("priority", treo("high, low, out", "fifo<4>(high, mid) prioritymerger(mid, low, out)"),
+         [_put("high", pause_s=0.15), _put("low"), _take("out")],
+         [shapes("high", "out", "low out"), prefers_buffer("high", "low", "out", 4)],
+         {"high": "a", "mid": "b", "low": "c", "out": "c"}),
+    Case("filter", treo("in, out, all", 'filter<"value.n < 50">(in, out) sync(in, all)'),
+         [_put("in", 2, spoiled_share=0.1), _take("out"), _take("all")],
+         [shapes("in all", "in all out"), carries("in", "out all"), passes_if("in", "out", _is_small)],
+         {"in": "c", "out": "a", "all": "b"}),
+    Case("letters", treo("in, out", 'fifo<4>(in, mid) filter<"value.n < 50">(mid, out)'),
+         [_put("in", spoiled_share=0.2), _take("out"), _take("dead-letter")],
+         [shapes("in", "out", "dead-letter"), conserves("in", "out", _is_small),
+          conserves("in", "dead-letter", _is_spoiled)], {"in": "a", "mid": "b", "out": "c"}),
+    Case("variable", treo("in, out", "variable(in, out)"), [_put("in"), _take("out", 2)],
+         [shapes("in", "out", "in out"), latest("in", "out", rereads=True)], {"in": "b", "out": "c"}, runs_dry=False),
+    Case("newest", treo("in, out", "shiftlossyfifo1(in, out)"), [_put("in"), _take("out")],
+         [shapes("in", "out", "in out"), latest("in", "out", rereads=False)], {"in": "c", "out": "a"}),
+    Case("gather", treo("in, out", "fifo<5>(in, out)"), [_put("in", 3), _take("out")],
+         [shapes("in", "out"), buffer("in", "out", 5)], {"in": "a", "out": "b"}),
+    Case("scatter", treo("in, x, y", "fifo<2>(in, mid) xrouter(mid, x, y)"), [_put("in"), _take("x", 2), _take("y")],
+         [shapes("in", "x", "y"), buffer("in", "x y", 2)], {"in": "c", "mid": "a", "x": "b", "y": "c"}),
+    Case("relay", treo("in, x, y", "fifo<3>(in, mid) xrouter(mid, u, v) fifo<2>(u, x) fifo1(v, y)"),
+         [_put("in"), _take("x"), _take("y")], [shapes("in", "x", "y"), conserves("in", "x y")],
+         {"in": "a", "mid": "b", "u": "c", "v": "a", "x": "a", "y": "b"}),
+]
+
+_STEADY_WRITER = Role("put", "in", window=1, steady=True)
+# Their puts are always enabled, so a wait is the cluster's own.
+TIMED = [
+    Case(f"timed-{site}", treo("in, out", "fifo<10000>(in, out)"),
+         [_STEADY_WRITER, Role("take", "out", pause_s=0.02, steady=True)],
+         [shapes("in", "out"), buffer("in", "out", 10000)], {"*": site}) for site in "abc"
+] + [
+    Case("timed-cut", treo("in, x, y", "sync(in, x) sync(in, y)"),
+         [_STEADY_WRITER] + [Role("take", port, pause_s=0.005, steady=True) for port in "xy"],
+         [shapes("in x y"), carries("in", "x y")], {"in": "a", "x": "b", "y": "c"}),
+]
+
+CASES = [replace(case, name=f"{case.name}-cut") for case in _CUT] + [
+    replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + TIMED

@@ -1,0 +1,120 @@
+"""Clients that use the HTTP interface in every way that it allows, and record all of it."""
+
+import asyncio
+from dataclasses import dataclass
+from random import Random
+from typing import Any
+
+from .cluster import Cluster
+from .record import NO_ANSWER, SETTLED, Exchange, Record
+from .wire import now
+
+GRACE_S = 2.75  # An answer is due 750 ms after the timeout. The rest allows for a busy machine.
+
+
+@dataclass(frozen=True)
+class Role:
+    """`steady` clients time failovers: they play no tricks, and keep to the surviving side."""
+
+    method: str
+    port: str
+    clients: int = 1
+    window: int = 4
+    pause_s: float = 0.05
+    steady: bool = False
+    spoiled_share: float = 0  # Of items, which then lack the field `n`.
+
+
+class Client:
+    def __init__(self, cluster: Cluster, record: Record, connector: str, role: Role, name: str, seed: int) -> None:
+        self.role = role
+        self.stopping = False
+        self.last_completed = 0.0
+        self.last_refused_sent = 0.0
+        self._cluster = cluster
+        self._record = record
+        self._identity = {"port": f"{connector}/{role.port}", "client": name}
+        self._random = Random(f"{seed} {self._identity}")
+        self._values: dict[int, dict[str, Any]] = {}
+        self._settled: set[int] = set()
+        self._settled_through = 0
+        # Some never say done, so that their oldest outcomes can be asked for after every crash.
+        self._done_lag = self._random.choice([0, 5, 50, 10**9])
+
+    async def run(self) -> None:
+        slots = asyncio.Semaphore(self.role.window)
+        seq = 0
+        async with asyncio.TaskGroup() as group:
+            while await slots.acquire() and not self.stopping:
+                seq += 1
+                self._values[seq] = self._item(seq)
+                group.create_task(self._operate(seq, group)).add_done_callback(lambda _: slots.release())
+                await asyncio.sleep(self._random.expovariate(1 / self.role.pause_s))
+
+    def _item(self, seq: int) -> dict[str, Any]:
+        item: dict[str, Any] = {"id": f"{self._identity['port']} {self._identity['client']} {seq}"}
+        if not self._chance(self.role.spoiled_share):
+            item["n"] = self._random.randrange(100)
+        if self._chance(0.01):
+            item["pad"] = "é⚓" + self._random.randbytes(4000).hex()
+        return item
+
+    async def _operate(self, seq: int, group: asyncio.TaskGroup) -> None:
+        tricky = not self.role.steady
+        if tricky and self._chance(0.1):
+            await asyncio.sleep(0.05)  # Lets successors arrive first.
+        if tricky and self._chance(0.1):
+            group.create_task(self._ask(seq))
+        while seq not in self._settled:
+            await self._ask(seq, hang_up=tricky and self._chance(0.08))
+            if seq not in self._settled:
+                await asyncio.sleep(0.02)
+        if tricky and self._chance(0.2):
+            earlier = self._random.choice([seq, self._random.randint(1, seq)])
+            if earlier in self._settled:
+                group.create_task(self._ask(earlier, altered=self.role.method == "put" and self._chance(0.2)))
+        if tricky and self._chance(0.03):
+            group.create_task(self._send("done", {"done": self._done(), "timeoutMs": 1000}))
+
+    async def _ask(self, seq: int, hang_up: bool = False, altered: bool = False) -> None:
+        timeout_ms = 10_000 if self.role.steady else self._random.choice([0, 10, 40, 200, 1000, 1000, 2000, 2000])
+        request: dict[str, Any] = {"seq": seq, "timeoutMs": timeout_ms}
+        if self.role.steady and self.role.method == "take":
+            request["timeoutMs"] = 1000
+        if self.role.method == "put":
+            request["value"] = {"altered": seq} if altered else self._values[seq]
+        if self._chance(0.5):
+            request["done"] = min(self._done(), seq - 1)
+        exchange = await self._send(self.role.method, request, hang_up, altered)
+        if exchange.status in SETTLED and seq not in self._settled:
+            self._settled.add(seq)
+            while self._settled_through + 1 in self._settled:
+                self._settled_through += 1
+            if exchange.status == 200:
+                self.last_completed = exchange.ended
+            elif request["timeoutMs"] >= 1000:
+                self.last_refused_sent = exchange.sent
+
+    async def _send(self, method: str, fields: dict[str, Any], hang_up: bool = False,
+                    altered: bool = False) -> Exchange:
+        endpoints = self._cluster.endpoints
+        # The others mostly avoid failing servers too, or all their windows would be stuck there.
+        if self.role.steady or self._chance(0.85):
+            endpoints = [each for each in endpoints if each.name not in self._cluster.shunned] or endpoints
+        endpoint = self._random.choice(endpoints)
+        request = {**self._identity, **fields}
+        patience_s = self._random.uniform(0.001, 0.04) if hang_up else fields["timeoutMs"] / 1000 + GRACE_S
+        exchange = Exchange(method, request, endpoint.name, now(), float("inf"), NO_ANSWER, {}, hang_up, altered)
+        self._record.exchanges.append(exchange)
+        reply = await endpoint.call(method, request, patience_s)
+        exchange.ended, exchange.status = now(), reply.status
+        exchange.answer = {} if reply.status == NO_ANSWER else reply.fields
+        if reply.status == NO_ANSWER and not hang_up and len(self._cluster.shunned) > 2:
+            await asyncio.sleep(0.5)
+        return exchange
+
+    def _done(self) -> int:
+        return max(0, self._settled_through - self._done_lag)
+
+    def _chance(self, share: float) -> bool:
+        return self._random.random() < share

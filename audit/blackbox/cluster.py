@@ -1,0 +1,119 @@
+"""A local cluster, run through bin/tidelock and seen through cluster.json."""
+
+import asyncio
+import json
+import os
+import signal
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .wire import Endpoint, now
+
+ROOT = Path(__file__).resolve().parents[2]
+TIDELOCK = str(ROOT / "bin" / "tidelock")
+
+
+class Stuck(Exception):
+    """The cluster did not do something that the rest of the run depends on."""
+
+
+@dataclass
+class Ran:
+    code: int
+    out: str
+    err: str
+
+    @property
+    def fields(self) -> dict[str, Any]:
+        try:
+            return dict(json.loads(self.out.strip().splitlines()[-1]))
+        except (ValueError, TypeError, IndexError):
+            return {}
+
+
+class Cluster:
+    def __init__(self, folder: Path, port: int) -> None:
+        self.folder = folder
+        self.port = port
+        self.data = folder / "cluster"
+        self.endpoints: list[Endpoint] = []
+        self.shunned: list[str] = []  # Servers that are, or are about to be, on the failing side.
+        self.environment = {**os.environ, "TIDELOCK_CLUSTER": f"127.0.0.1:{port}"}
+        self._command_slots = asyncio.Semaphore(6)
+
+    async def run(self, *arguments: str, stdin: str = "") -> Ran:
+        pipe = asyncio.subprocess.PIPE
+        async with self._command_slots:
+            process = await asyncio.create_subprocess_exec(
+                TIDELOCK, *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=self.environment, cwd=self.folder
+            )
+            try:
+                out, err = await asyncio.wait_for(process.communicate(stdin.encode()), 600)
+            finally:
+                if process.returncode is None:
+                    process.kill()
+            return Ran(await process.wait(), out.decode(), err.decode())
+
+    async def must(self, *arguments: str) -> None:
+        ran = await self.run(*arguments)
+        if ran.code != 0:
+            raise Stuck(f"tidelock {' '.join(arguments)} exited with {ran.code}: {ran.err}")
+
+    async def up(self) -> None:
+        await self.must("up", "--servers", "6", "--sites", "a,b,c", "--faults", "--rtt", "a-b=4ms,a-c=10ms,b-c=12ms",
+                        "--dir", str(self.data), "--port", str(self.port))
+        self.endpoints = self.endpoints or [Endpoint(name, entry["http"]) for name, entry in self.servers().items()]
+
+    async def down(self) -> None:
+        for endpoint in self.endpoints:
+            endpoint.close()
+        await self.run("down", "--dir", str(self.data))
+
+    def servers(self) -> dict[str, dict[str, Any]]:
+        return {entry["id"]: entry for entry in json.loads((self.data / "cluster.json").read_text())["servers"]}
+
+    def signal(self, names: list[str], number: signal.Signals) -> None:
+        servers = self.servers()
+        for name in names:
+            try:
+                os.kill(servers[name]["pid"], number)
+            except ProcessLookupError:
+                raise Stuck(f"{name} had stopped by itself") from None
+
+    async def await_exit(self, names: list[str]) -> None:
+        pids = ",".join(str(self.servers()[name]["pid"]) for name in names)
+        deadline = now() + 60
+        while now() < deadline:
+            ps = await asyncio.create_subprocess_exec("ps", "-o", "stat=", "-p", pids, stdout=asyncio.subprocess.PIPE)
+            if all(state.startswith(b"Z") for state in (await ps.communicate())[0].split()):
+                return
+            await asyncio.sleep(0.2)
+        raise Stuck(f"{names} still ran 60 s after being told to stop")
+
+    def write(self, name: str, text: str) -> str:
+        path = self.folder / "connectors" / name
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(text)
+        return str(path)
+
+    async def deploy(self, name: str, treo: str, sites: dict[str, str]) -> None:
+        """The main component of `treo` is called `main`."""
+        arguments = ["deploy", self.write(f"main.{name}.treo", treo), "--name", name, "--yes"]
+        if sites:
+            rules = [{"nodes": nodes, "site": site} for nodes, site in sites.items()]
+            arguments += ["--placement", self.write(f"{name}.yaml", json.dumps(rules))]
+        await self.must(*arguments)
+
+    async def status(self) -> dict[str, Any]:
+        return (await self.endpoints[0].call("status", {})).fields
+
+    async def await_health(self, patience_s: float = 120) -> None:
+        deadline = now() + patience_s
+        while True:
+            status = await self.status()
+            if status.get("underReplicated") == 0 and status.get("unavailable") == 0:
+                return
+            if now() > deadline:
+                raise Stuck(f"not healthy {patience_s} s after the last fault: {status.get('shards', status)}")
+            await asyncio.sleep(0.3)

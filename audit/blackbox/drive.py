@@ -1,0 +1,68 @@
+"""One run of the clients: a calm start, faults under background load, a calm end, and draining."""
+
+import asyncio
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from random import Random
+
+from .cases import CASES
+from .clients import Client
+from .cluster import ROOT, TIDELOCK, Cluster, Stuck
+from .faults import inject_faults
+from .record import Record
+from .wire import now
+
+CALM_S = 10
+DRAIN_S = 60
+
+
+async def drive(cluster: Cluster, record: Record, seed: int, kinds: list[str], seconds: float) -> None:
+    await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites) for case in CASES))
+    clients = [(case, Client(cluster, record, case.name, role, f"c{index}", seed))
+               for case in CASES for role in case.roles for index in range(role.clients)]
+    tasks = {client: asyncio.create_task(client.run()) for _, client in clients}
+    try:
+        with _background_load(cluster, seed):
+            await asyncio.sleep(CALM_S)
+            await inject_faults(cluster, record, Random(seed), kinds, seconds)
+            await asyncio.sleep(CALM_S)
+        readers = [client for case, client in clients if client.role.method == "take" and case.runs_dry]
+        await _stop({client: task for client, task in tasks.items() if client not in readers})
+        await _await_dry(readers)
+        await _stop(tasks)
+    finally:
+        for task in tasks.values():
+            task.cancel()
+
+
+async def _stop(tasks: dict[Client, asyncio.Task[None]]) -> None:
+    for client in tasks:
+        client.stopping = True
+    finished, _ = await asyncio.wait(tasks.values(), timeout=DRAIN_S)
+    for task in finished:
+        task.result()
+
+
+async def _await_dry(readers: list[Client]) -> None:
+    """Until every reader has waited a second in vain, well after the last item that anyone got."""
+    start = now()
+    while min(each.last_refused_sent for each in readers) < max(start, *(each.last_completed for each in readers)) + 1:
+        if now() > start + DRAIN_S:
+            raise Stuck(f"readers had not run dry {DRAIN_S} s after the last put")
+        await asyncio.sleep(0.2)
+
+
+@contextmanager
+def _background_load(cluster: Cluster, seed: int) -> Iterator[None]:
+    """`bench` only adds load. What it reports is not evidence."""
+    addresses = ",".join(entry["address"] for entry in cluster.servers().values())
+    command = [TIDELOCK, "bench", str(ROOT / "examples" / "demo.yaml"), "--rate", "2000", "--warmup", "1s",
+               "--duration", "2h", "--seed", str(seed), "--cluster", addresses]
+    with (cluster.folder / "bench.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as bench:
+        try:
+            yield
+            if bench.poll() is not None:
+                raise Stuck(f"bench ended early with {bench.returncode}; see {log.name}")
+        finally:
+            bench.kill()

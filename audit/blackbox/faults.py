@@ -1,0 +1,117 @@
+"""Seeded faults, one at a time, each followed by a wait until every copy has caught up."""
+
+import asyncio
+import os
+import shutil
+from random import Random
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from .cases import CASES, TIMED
+from .cluster import Cluster
+from .record import Fault, Record
+from .wire import now
+
+KINDS = ["kill", "kill-all", "pause", "cut-server", "cut-site", "mute-server", "deafen-server", "mute-site",
+         "deafen-site", "empty-disk", "old-disk", "kill-three", "pause-three", "split-all", "empty-disk-all",
+         "old-disk-all", "terminate", "redeploy"]
+
+
+async def inject_faults(cluster: Cluster, record: Record, random: Random, kinds: list[str], seconds: float) -> None:
+    """Goes on for `seconds`, and at least until each kind has happened once."""
+    deadline = now() + seconds
+    while len(record.faults) < len(kinds) or now() < deadline:
+        if len(record.faults) % len(kinds) == 0:
+            kinds = random.sample(kinds, len(kinds))
+        kind = kinds[len(record.faults) % len(kinds)]
+        cluster.shunned = victims = _victims(cluster, kind, random)
+        await asyncio.sleep(random.uniform(1, 2))
+        fault = Fault(kind, victims, now(), float("inf"), float("inf"), os.getloadavg()[0])
+        record.faults.append(fault)
+        await _suffer(cluster, kind, victims, random)
+        fault.lifted = now()
+        await cluster.await_health()
+        fault.recovered = now()
+        cluster.shunned = []
+        print(f"  {kind} {','.join(victims)}: {fault.lifted - fault.began:.1f} s, "
+              f"healthy {fault.recovered - fault.lifted:.1f} s later", flush=True)
+        # Long enough for leaders to start going home, so that the next fault may meet a handover.
+        await asyncio.sleep(random.uniform(0, 3))
+
+
+def _victims(cluster: Cluster, kind: str, random: Random) -> list[str]:
+    servers = cluster.servers()
+    chosen = random.choice(sorted(servers))
+    if kind == "redeploy":
+        return []
+    if kind.endswith(("-all", "-three")):
+        return random.sample(sorted(servers), len(servers) if kind.endswith("-all") else 3)
+    if kind.endswith("-site"):
+        return [name for name in servers if servers[name]["site"] == servers[chosen]["site"]]
+    return [chosen]
+
+
+async def _suffer(cluster: Cluster, kind: str, victims: list[str], random: Random) -> None:
+    hold_s = random.uniform(3, 5)
+    if kind.startswith("pause"):
+        cluster.signal(victims, SIGSTOP)
+        try:
+            await asyncio.sleep(hold_s)
+        finally:
+            cluster.signal(victims, SIGCONT)
+    elif kind == "redeploy":
+        await _move_connectors(cluster, random)
+    elif kind == "split-all":
+        for sides in ("a", "b,c"), ("b", "c"):
+            await cluster.must("fault", "partition", *sides, "--dir", str(cluster.data))
+        await asyncio.sleep(hold_s)
+        await cluster.must("fault", "heal", "--dir", str(cluster.data))
+    elif kind.endswith(("-server", "-site")):
+        await _partition(cluster, kind, victims, hold_s)
+    else:
+        await _crash(cluster, kind, victims, hold_s)
+
+
+async def _move_connectors(cluster: Cluster, random: Random) -> None:
+    """A new placement must keep every item, cell and outcome, so the record is judged as if nothing had changed."""
+    movable = [case for case in CASES if case.sites and case not in TIMED]
+    await asyncio.gather(*(cluster.deploy(case.name, case.treo, {node: random.choice("abc") for node in case.sites})
+                           for case in movable))
+
+
+async def _partition(cluster: Cluster, kind: str, victims: list[str], hold_s: float) -> None:
+    servers = cluster.servers()
+    label = "site" if kind.endswith("-site") else "id"
+    inside = {servers[name][label] for name in victims}
+    sides = [",".join(inside), ",".join(sorted({entry[label] for entry in servers.values()} - inside))]
+    if kind.startswith("deafen"):
+        sides.reverse()
+    one_way = [] if kind.startswith("cut") else ["--one-way"]
+    await cluster.must("fault", "partition", *sides, *one_way, "--dir", str(cluster.data))
+    await asyncio.sleep(hold_s)
+    await cluster.must("fault", "heal", "--dir", str(cluster.data))
+
+
+async def _crash(cluster: Cluster, kind: str, victims: list[str], hold_s: float) -> None:
+    """Only the first victim's disk is harmed."""
+    data = cluster.servers()[victims[0]]["dataDir"]
+    backup = cluster.folder / "old-disk"
+    if kind.startswith("old-disk"):
+        # A stopped process leaves its files as a crash would.
+        cluster.signal(victims[:1], SIGSTOP)
+        try:
+            await asyncio.sleep(0.1)
+            await asyncio.to_thread(shutil.copytree, data, backup)
+        finally:
+            cluster.signal(victims[:1], SIGCONT)
+        await asyncio.sleep(hold_s)
+        await cluster.await_health()
+    cluster.signal(victims, SIGTERM if kind == "terminate" else SIGKILL)
+    await cluster.await_exit(victims)
+    await asyncio.sleep(hold_s / 3)
+    if "-disk" in kind:
+        await asyncio.to_thread(shutil.rmtree, data)
+        if kind.startswith("old-disk"):
+            backup.rename(data)
+        else:
+            os.mkdir(data)
+    await cluster.up()

@@ -1,0 +1,91 @@
+"""What clients sent and got back, and the operations and steps that follow from it."""
+
+import json
+from collections import defaultdict
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+NO_ANSWER = 0
+SETTLED = (200, 409)
+
+
+@dataclass
+class Exchange:
+    """One HTTP request and its answer. Times are seconds on one monotonic clock."""
+
+    method: str
+    request: dict[str, Any]
+    server: str
+    sent: float
+    ended: float
+    status: int
+    answer: dict[str, Any]
+    hung_up: bool = False
+    altered: bool = False  # A repeat that carries another value on purpose.
+
+
+@dataclass
+class Fault:
+    kind: str
+    victims: list[str]
+    began: float
+    lifted: float
+    recovered: float
+    machine_load: float
+
+
+@dataclass
+class Record:
+    exchanges: list[Exchange] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+
+    def save(self, path: Path) -> None:
+        with path.open("w") as file:
+            print(json.dumps({"format": 1, "faults": [asdict(fault) for fault in self.faults]}), file=file)
+            for exchange in self.exchanges:
+                print(json.dumps(vars(exchange)), file=file)
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        with path.open() as file:
+            faults = [Fault(**fault) for fault in json.loads(next(file))["faults"]]
+            return Record([Exchange(**json.loads(line)) for line in file], faults)
+
+
+@dataclass(frozen=True)
+class Finding:
+    rule: str
+    text: str
+
+
+class Operation:
+    """Every exchange for one (port, client, seq). Its first settled answer is its outcome."""
+
+    def __init__(self, exchanges: list[Exchange]) -> None:
+        request = exchanges[0].request
+        self.exchanges = exchanges
+        self.is_put = exchanges[0].method == "put"
+        self.connector, self.port = str(request["port"]).split("/")
+        self.client: str = request["client"]
+        self.seq: int = request["seq"]
+        self.sent = min(exchange.sent for exchange in exchanges)
+        self.settled = sorted((e for e in exchanges if e.status in SETTLED), key=lambda e: e.ended)
+        self.answered = self.settled[0].ended if self.settled else float("inf")
+        self.answer = self.settled[0].answer if self.settled else {}
+        self.step: str | None = self.answer.get("step")
+        self.value: Any = request["value"] if self.is_put else self.answer.get("value")
+        self.item = json.dumps(self.value)
+
+    def __repr__(self) -> str:
+        return f"{self.connector}/{self.port} {self.client}#{self.seq} (step {self.step})"
+
+
+def operations_of(record: Record) -> list[Operation]:
+    """Sorted by port, client and seq."""
+    grouped: dict[tuple[str, str, int], list[Exchange]] = defaultdict(list)
+    for exchange in record.exchanges:
+        if exchange.method in ("put", "take") and not exchange.altered:
+            request = exchange.request
+            grouped[request["port"], request["client"], request["seq"]].append(exchange)
+    return [Operation(grouped[key]) for key in sorted(grouped)]
