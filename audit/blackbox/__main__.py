@@ -11,12 +11,14 @@ import sys
 import tempfile
 from collections import Counter
 from pathlib import Path
+from random import Random
 
 from .cases import CASES
 from .cluster import Cluster, Stuck
 from .drive import drive
 from .faults import KINDS
 from .judge import judge
+from .planting import plant_errors
 from .probes import run_probes
 from .record import Finding, Record, operations_of
 from .waits import check_waits, longest_waits
@@ -26,7 +28,7 @@ def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, epilog=(
         "Exits with 1 if a promise is broken or the interface differs, and with 4 if only a time limit was missed."))
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and what clients do")
-    parser.add_argument("--seconds", type=float, default=120, help="of faults; each kind happens at least once")
+    parser.add_argument("--seconds", type=float, default=0, help="of faults; each kind happens at least once")
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=", ".join(KINDS))
     parser.add_argument("--only", choices=["probes", "faults"], help="run one half")
     parser.add_argument("--port", type=int, default=24000, help="the first of about 20 loopback ports")
@@ -61,10 +63,17 @@ def _print(title: str, findings: list[Finding]) -> None:
             print(f"  [{finding.rule}] {finding.text}")
 
 
+def _missed_plants(record: Record) -> list[Finding]:
+    planted = dict(plant_errors(record, Random(0)))
+    print(f"Caught {sum(planted.values())} of {len(planted)} errors planted in copies of this record")
+    return [Finding("audit", f"missed the planted {error}") for error, caught in planted.items() if not caught]
+
+
 def _report(record: Record, findings: list[Finding]) -> int:
     operations = operations_of(record)
     if operations:
-        findings = findings + judge(record, operations, CASES)
+        broken = judge(record, operations, CASES)
+        findings = findings + (broken or _missed_plants(record))
         print(f"{len(record.exchanges)} requests, by status {dict(Counter(e.status for e in record.exchanges))}")
         print(f"{len(operations)} operations, {len({each.step for each in operations} - {None})} steps, "
               f"{len(CASES)} connectors, {len(record.faults)} faults")

@@ -59,7 +59,7 @@ _CUT = [
     Case("turns", treo("p, q, r", "sequencer(p, q, r)"), [_put("p"), _put("q"), _put("r")],
          [shapes("p", "q", "r"), in_turn("p", "q", "r")], {"p": "a", "q": "b", "r": "c"}),
     Case("lossy", treo("in, out", "lossy(in, out)"),
-         [_put("in", pause_s=0.7), Role("take", "out", window=1, pause_s=0.3, steady=True)],
+         [Role("put", "in", window=1, pause_s=0.15, steady=True), Role("take", "out", window=20, steady=True)],
          [shapes("in", "in out"), carries("in", "out"), loses_only_unread("in", "out")], {"in": "a", "out": "c"}),
     Case("overflow", treo("in, out", "lossy(in, mid) fifo<3>(mid, out)"), [_put("in"), _take("out", pause_s=0.05)],
          [shapes("in", "out"), loses_only_when_full("in", "out", 3)], {"in": "b", "mid": "c", "out": "a"}),

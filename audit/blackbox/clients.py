@@ -77,10 +77,8 @@ class Client:
             group.create_task(self._send("done", {"done": self._done(), "timeoutMs": 1000}))
 
     async def _ask(self, seq: int, hang_up: bool = False, altered: bool = False) -> None:
-        timeout_ms = 10_000 if self.role.steady else self._random.choice([0, 10, 40, 200, 1000, 1000, 2000, 2000])
+        timeout_ms = 6000 if self.role.steady else self._random.choice([0, 10, 40, 200, 1000, 1000, 2000, 2000])
         request: dict[str, Any] = {"seq": seq, "timeoutMs": timeout_ms}
-        if self.role.steady and self.role.method == "take":
-            request["timeoutMs"] = 1000
         if self.role.method == "put":
             request["value"] = {"altered": seq} if altered else self._values[seq]
         if self._chance(0.5):

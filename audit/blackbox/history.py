@@ -4,14 +4,14 @@ from collections import defaultdict
 from graphlib import CycleError, TopologicalSorter
 from itertools import pairwise
 
-from .record import Finding, Operation
+from .record import Fault, Finding, Operation
 
 
 class History:
-    def __init__(self, name: str, operations: list[Operation], calm: list[tuple[float, float]]) -> None:
+    def __init__(self, name: str, operations: list[Operation], faults: list[Fault]) -> None:
         self.name = name
         self.operations = operations
-        self.calm = calm
+        self._faults = faults
         self.findings: list[Finding] = []
         self.steps: dict[str | None, list[Operation]] = defaultdict(list)
         self._predecessors: dict[str | None, dict[str | None, str]] = defaultdict(dict)
@@ -25,6 +25,16 @@ class History:
     def at(self, *ports: str) -> list[Operation]:
         """Completed operations, in order of port, client and seq."""
         return [operation for operation in self.operations if operation.step and operation.port in ports]
+
+    def is_troubled(self, operation: Operation) -> bool:
+        return any(exchange.server in fault.victims and fault.overlaps(exchange.sent, exchange.ended)
+                   for fault in self._faults for exchange in operation.exchanges)
+
+    def moment(self, instant: float) -> str:
+        for fault in reversed(self._faults):
+            if fault.began < instant:
+                return f"{instant - fault.began:.1f} s after {fault.kind} {','.join(fault.victims)} began"
+        return "before any fault"
 
     def report(self, rule: str, text: str) -> None:
         self.findings.append(Finding(rule, f"{self.name}: {text}"))

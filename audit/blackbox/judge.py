@@ -5,16 +5,12 @@ from .history import History
 from .outcomes import check_outcomes
 from .record import Finding, Operation, Record
 
-HANDOVER_S = 100  # Leaders may go home for up to 96 s after a fault, and takes are sent again when they do.
-
 
 def judge(record: Record, operations: list[Operation], cases: list[Case]) -> list[Finding]:
     findings = list(check_outcomes(record, operations))
-    calm = list(zip([0.0] + [fault.recovered + HANDOVER_S for fault in record.faults],
-                    [fault.began for fault in record.faults] + [float("inf")]))
     healed = max((fault.recovered for fault in record.faults), default=0.0)
     for case in cases:
-        history = History(case.name, [each for each in operations if each.connector == case.name], calm)
+        history = History(case.name, [each for each in operations if each.connector == case.name], record.faults)
         for meaning in case.meanings:
             meaning(history)
         history.check_order()

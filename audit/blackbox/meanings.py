@@ -8,7 +8,7 @@ from .history import History
 from .record import Operation
 
 Meaning = Callable[[History], None]
-ARRIVAL_S = 0.5  # On a healthy cluster, a take that was sent this long ago is taken to be waiting.
+ARRIVAL_S = 1.0  # A take that was sent this long ago is taken to be waiting.
 
 
 def shapes(*allowed: str) -> Meaning:
@@ -125,18 +125,29 @@ def loses_only_when_full(source: str, sink: str, capacity: int) -> Meaning:
 
 
 def loses_only_unread(source: str, sink: str) -> Meaning:
-    """Judged only between faults, since a take may rightly stop waiting while its server fails. The reader's
-    window is 1, and it sends each take once."""
+    """One writer and one reader. A take counts as waiting while a request for it is open at a server that is well."""
     def check(history: History) -> None:
-        takes = [each for each in history.operations if each.port == sink and len(each.exchanges) == 1]
+        takes = [each for each in history.operations if each.port == sink]
         for put in history.at(source):
-            since = put.sent - ARRIVAL_S
-            if len(history.steps[put.step]) == 1 and any(a < since and put.answered < b for a, b in history.calm):
-                for take in takes:
-                    expiry = take.sent + take.exchanges[0].request["timeoutMs"] / 1000
-                    if take.sent < since and put.answered < expiry and not take.step:
-                        history.report("never-partial", f"{put} was lost while {take} waited")
+            if len(history.steps[put.step]) > 1:
+                continue
+            for take in takes:
+                if take.answered < put.sent:
+                    continue
+                # A take that may not be waiting holds up its successors too.
+                if take.sent > put.sent - ARRIVAL_S or len(take.exchanges) > 1 or history.is_troubled(take):
+                    break
+                if put.answered < take.answered and _outlasts(history, take, put):
+                    history.report("never-partial", f"{put} was lost while {take} waited, "
+                                                    f"{history.moment(put.answered)}")
+                    break
     return check
+
+
+def _outlasts(history: History, take: Operation, put: Operation) -> bool:
+    if take.step:
+        return any(each.is_put and each.seq > put.seq for each in history.steps[take.step])
+    return bool(put.answered < take.sent + take.exchanges[0].request["timeoutMs"] / 1000)
 
 
 def prefers_buffer(high: str, low: str, sink: str, capacity: int) -> Meaning:

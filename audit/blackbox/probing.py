@@ -50,10 +50,10 @@ class Probe:
         return await self.server.call(method, {"port": f"{self.name}/{port}", "client": client, **fields}, 40)
 
     async def put(self, seq: Any, value: Any, port: str = "in", client: str = "w", **fields: Any) -> Reply:
-        return await self.call("put", port, client, seq=seq, value=value, **{"timeoutMs": 10_000, **fields})
+        return await self.call("put", port, client, seq=seq, value=value, **{"timeoutMs": 25_000, **fields})
 
     async def take(self, seq: int, port: str = "out", client: str = "r", **fields: Any) -> Reply:
-        return await self.call("take", port, client, seq=seq, **{"timeoutMs": 10_000, **fields})
+        return await self.call("take", port, client, seq=seq, **{"timeoutMs": 25_000, **fields})
 
     async def put_text(self, seq: int, text: bytes, client: str = "w") -> Reply:
         head = json.dumps({"port": f"{self.name}/in", "client": client, "seq": seq})[:-1]

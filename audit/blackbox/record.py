@@ -34,6 +34,9 @@ class Fault:
     recovered: float
     machine_load: float
 
+    def overlaps(self, start: float, end: float) -> bool:
+        return start < self.recovered and self.began < end
+
 
 @dataclass
 class Record:

@@ -16,7 +16,7 @@ def longest_waits(record: Record, operations: list[Operation]) -> Iterator[tuple
     blackouts = [fault for fault in record.faults if fault.kind.endswith(("-all", "-three"))]
     for fault, end in zip(record.faults, [each.began for each in record.faults[1:]] + [float("inf")]):
         during = [put for put in puts if fault.began < put.answered and put.sent < end
-                  and not any(_overlaps(put.sent, put.answered, blackout) for blackout in blackouts)
+                  and not any(blackout.overlaps(put.sent, put.answered) for blackout in blackouts)
                   and all(exchange.server not in fault.victims or exchange.sent > fault.recovered
                           for exchange in put.exchanges)]
         if during and fault not in blackouts:
@@ -33,10 +33,6 @@ def check_waits(record: Record, operations: list[Operation]) -> Iterator[Finding
         late_s = exchange.ended - exchange.sent - exchange.request["timeoutMs"] / 1000
         if late_s >= GRACE_S and not any(
                 exchange.server in fault.victims and fault.kind.startswith(("pause", "kill", "old", "empty", "term"))
-                and _overlaps(exchange.sent, exchange.ended, fault) for fault in record.faults):
+                and fault.overlaps(exchange.sent, exchange.ended) for fault in record.faults):
             yield Finding("prompt-answer", f"{exchange.server} had not answered {late_s:.1f} s after the timeout of "
                                            f"{str(exchange.request)[:120]}, sent at {exchange.sent:.3f}")
-
-
-def _overlaps(start: float, end: float, fault: Fault) -> bool:
-    return start < fault.recovered and fault.began < end

@@ -65,9 +65,9 @@ class MeaningsTest(unittest.TestCase):
 
     def test_a_loss_while_a_reader_waits_is_caught(self) -> None:
         record = record_of("lossy-cut", "in>1")
-        request = {"port": "lossy-cut/out", "client": "c", "seq": 1, "timeoutMs": 2000}
-        take = Exchange("take", request, "s1", 2, 4, 409, {"outcome": "refused", "reason": "timeout"})
+        request = {"port": "lossy-cut/out", "client": "c", "seq": 1, "timeoutMs": 3000}
+        take = Exchange("take", request, "s1", 2, 5, 409, {"outcome": "refused", "reason": "timeout"})
         record.exchanges.append(take)
         self.assertEqual(broken_rules("lossy-cut", record), set())
-        take.sent = 0
+        take.sent = -0.5
         self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})

@@ -1,0 +1,50 @@
+"""Plants errors in copies of a real record, to show that a clean verdict on it means something."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from random import Random
+
+from .cases import CASES
+from .judge import judge
+from .record import Operation, Record, operations_of
+
+
+def _vanish(take: Operation, _: Operation) -> None:
+    for exchange in take.settled:
+        exchange.status, exchange.answer = 409, {"outcome": "refused", "reason": "timeout"}
+        exchange.request = {**exchange.request, "timeoutMs": 0}
+
+
+def _double(take: Operation, other: Operation) -> None:
+    for exchange in take.settled:
+        exchange.answer = {**exchange.answer, "value": other.value}
+
+
+def _swap(take: Operation, other: Operation) -> None:
+    _double(take, other)
+    _double(other, take)
+
+
+def _answer_early(take: Operation, _: Operation) -> None:
+    for exchange in take.exchanges:
+        exchange.sent -= 30
+        exchange.ended -= 30
+
+
+ERRORS: list[Callable[[Operation, Operation], None]] = [_vanish, _double, _swap, _answer_early]
+# These may rightly lose or repeat items, or have no reader.
+_FORGIVING = ("variable", "newest", "overflow", "turns")
+
+
+def plant_errors(record: Record, random: Random) -> Iterator[tuple[str, bool]]:
+    """Names each planted error, and says whether it was caught."""
+    for case in CASES:
+        if case.name.startswith(_FORGIVING):
+            continue
+        exchanges = [each for each in record.exchanges if each.request["port"].startswith(f"{case.name}/")]
+        error = random.choice(ERRORS)
+        copy = Record([replace(each) for each in exchanges], record.faults)
+        takes = [each for each in operations_of(copy) if each.step and not each.is_put]
+        index = random.randrange(len(takes) // 4)
+        error(takes[index + 1], takes[index])
+        yield f"{error.__name__[1:]} at {takes[index + 1]}", bool(judge(copy, operations_of(copy), [case]))
