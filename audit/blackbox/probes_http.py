@@ -25,7 +25,9 @@ async def repeats(p: Probe) -> None:
     p.answers("done", await p.call("done", "in", "w", done=2), 200, done=2)
     p.answers("a lower done", await p.call("done", "in", "w", done=1), 200)
     p.answers("a put at done", await p.put(2, "b"), 410)
-    p.answers("resume of a writer", await p.call("resume", "in", "w"), 200, operation="put", nextSeq=4, done=2, kept=[])
+    resumed = await p.call("resume", "in", "w")
+    p.answers("resume of a writer", resumed, 200, operation="put", nextSeq=4, done=2)
+    p.expect("a writer's kept outcomes", [each["seq"] for each in resumed.fields["kept"]], [3])
     p.answers("resume of a new name", await p.call("resume", "out", "r"), 200, operation="take", nextSeq=1, done=0)
     for seq in range(4, 26):
         await p.put(seq, seq)
