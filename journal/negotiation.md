@@ -14,7 +14,7 @@ neighbours only, at tens of thousands of steps a second over 4 to 12 ms links. T
 
 | Option | Verdict |
 |---|---|
-| Racing initiators, each searching through its neighbours, one step a round | Rejected on the arithmetic above. |
+| Racing initiators, each searching through its neighbours, one step a round | Rejected on the arithmetic above, then [built and measured](textbook-negotiation.md): 57 steps a second along the corridor against 44,953, and level on a ring of philosophers. |
 | Offers as lists of moves, with counts | Rejected on paper. It explodes on a cut broadcast, and counts cannot say that two wires draw on one request, or which item a far filter would pass. |
 | Offers as residual rules plus windows of requests | Chosen, and built in 73cae48. |
 
