@@ -1,5 +1,6 @@
 package dev.tidelock.treo;
 
+import dev.tidelock.model.Primitive;
 import dev.tidelock.treo.syntax.TreoParser.AtomContext;
 import dev.tidelock.treo.syntax.TreoParser.AutomatonContext;
 import dev.tidelock.treo.syntax.TreoParser.PartContext;
@@ -31,9 +32,9 @@ final class Atoms {
         } else if (automata.size() > 1) {
             throw new Fault(automata.get(1).getStart(), "a component has at most one #RBA part");
         } else if (automata.size() == 1) {
-            net.addChannel(new RuleAutomaton(instance, budget, cel).read(automata.getFirst(), terms), instance);
+            addChannel(new RuleAutomaton(instance, budget, cel).read(automata.getFirst(), terms), instance);
         } else if (Loader.inLibrary(atom.getStart())) {
-            net.addChannel(Builtins.make(instance, cel), instance);
+            addChannel(Builtins.make(instance, cel), instance);
         } else {
             String tag = atom.part(0).getStart().getText();
             String near = NearNames.suggest(tag, List.of("#RBA", "#JAVA"));
@@ -42,6 +43,11 @@ final class Atoms {
                     "a " + tag + " body cannot be run; write its behaviour as #RBA rules or with the library's"
                             + " channels, or write #JAVA \"name\" for an outside service" + near);
         }
+    }
+
+    private void addChannel(Primitive primitive, Instance instance) {
+        net.addChannel(primitive, instance);
+        budget.channelMade();
     }
 
     private static boolean isService(PartContext part) {

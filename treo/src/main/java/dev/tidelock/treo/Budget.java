@@ -19,9 +19,12 @@ final class Budget {
     static final int MAX_AUTOMATON_PORTS = 256;
     static final long STEPS_AN_INSTANCE = 10;
     private static final int MAX_DEPTH = 10_000;
-    private static final long MAX_WORK = 20_000_000;
+    // The allowance grows with the connector, so that source which makes nothing is refused early.
+    private static final long FIRST_STEPS = 4_000_000;
+    private static final long STEPS_A_CHANNEL = 32;
 
     private long work;
+    private long allowance = FIRST_STEPS;
     private int depth;
 
     static void limit(long count, long limit, ParserRuleContext place, String what) {
@@ -30,9 +33,13 @@ final class Budget {
         }
     }
 
+    void channelMade() {
+        allowance += STEPS_A_CHANNEL;
+    }
+
     void spend(long steps, ParserRuleContext place) {
         work += steps;
-        limit(work, MAX_WORK, place, "steps to expand a connector");
+        limit(work, allowance, place, "steps to expand a connector");
     }
 
     /** Runs one level of a recursive walk. */

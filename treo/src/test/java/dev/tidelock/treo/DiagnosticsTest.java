@@ -93,6 +93,11 @@ class DiagnosticsTest {
         assertThat(error(text)).contains("over the limit of", limit);
     }
 
+    @Test
+    void sourceThatMakesNothingGetsTheSmallestAllowance() {
+        assertThat(error("t(a) { for i = 1..99999 for j = 1..99999 { } }")).contains("limit of 4,000,000 steps");
+    }
+
     @ParameterizedTest
     @Timeout(60)
     @ValueSource(strings = {"(", "-", "<", "1+", "2^", "x[", "/* "})

@@ -1,6 +1,8 @@
 // Where two alternatives fit the same text, the earlier one wins.
 grammar Treo;
 
+options { contextSuperClass = IndexedContext; }
+
 file       : ('section' section=name ';')? ('import' imports+=name ';')* definition* EOF ;
 definition : ID '='? component ;
 component  : name | inline ;
