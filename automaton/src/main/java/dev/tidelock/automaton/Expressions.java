@@ -3,11 +3,15 @@ package dev.tidelock.automaton;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
+import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.types.SimpleType;
 import dev.cel.compiler.CelCompilerBuilder;
 import dev.cel.parser.CelStandardMacro;
@@ -61,7 +65,7 @@ public final class Expressions {
         Source source = new Source(expression, List.copyOf(variables));
         try {
             return COMPILED.get(source, () -> plan(source));
-        } catch (ExecutionException e) {
+        } catch (ExecutionException | UncheckedExecutionException e) {
             throw new IllegalArgumentException(
                     e.getCause() instanceof CelValidationException invalid
                             ? invalid.getErrors().getFirst().getMessage()
@@ -75,6 +79,20 @@ public final class Expressions {
         source.variables().forEach(variable -> compiler.addVar(variable, SimpleType.DYN));
         CelAbstractSyntaxTree tree =
                 compiler.build().compile(source.expression()).getAst();
+        CelNavigableAst.fromAst(tree)
+                .getRoot()
+                .allNodes()
+                .forEach(node -> screen(node.expr().callOrDefault()));
         return new Expression(source.expression(), source.variables(), tree, CEL.createProgram(tree));
+    }
+
+    /** The library compiles a constant pattern when it makes the program. {@link Meter} screens the others. */
+    private static void screen(CelExpr.CelCall call) {
+        if (call.function().equals("matches")) {
+            CelConstant pattern = call.args().getLast().constantOrDefault();
+            if (pattern.getKind() == CelConstant.Kind.STRING_VALUE && !Regexes.isSafeToCompile(pattern.stringValue())) {
+                throw new IllegalArgumentException(Regexes.TOO_LARGE);
+            }
+        }
     }
 }

@@ -132,7 +132,8 @@ final class Items {
                 }
                 yield parser.getLongValue();
             }
-            case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
+            // Adding zero turns -0.0 into 0.0. The library would order it below the int 0.
+            case VALUE_NUMBER_FLOAT -> parser.getDoubleValue() + 0.0;
             case VALUE_STRING -> parser.getText();
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
             case VALUE_NULL -> NullValue.NULL_VALUE;

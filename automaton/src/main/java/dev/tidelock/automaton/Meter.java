@@ -97,6 +97,9 @@ final class Meter implements CelEvaluationListener {
         if (search.function().equals("contains")) {
             return length * sought.length() / COMPARISONS_PER_UNIT;
         }
+        if (!Regexes.isSafeToCompile(sought)) {
+            return MAX_COST;
+        }
         int instructions = Math.min(
                 Expressions.MAX_REGEX_INSTRUCTIONS, sought.contains("{") ? Integer.MAX_VALUE : sought.length());
         return length * instructions / REGEX_STEPS_PER_UNIT;

@@ -65,6 +65,23 @@ class ExpressionsTest {
     }
 
     @Test
+    void aRegularExpressionCannotFillTheHeap() throws ExpressionException {
+        String nested = "((a{1000}){1000}){1000}";
+        assertThat(Expressions.problem("value.matches('" + nested + "')", VALUE))
+                .contains(Regexes.TOO_LARGE);
+        for (String search : List.of("'a'.matches(value)", "matches(value, value + '')")) {
+            assertThatThrownBy(() -> apply(search, '"' + nested + '"')).hasMessageContaining(Meter.EXCEEDED);
+        }
+        assertThat(apply("value.matches('^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$')", "\"x\""))
+                .isEqualTo("false");
+    }
+
+    @Test
+    void anItemsNegativeZeroIsZero() throws ExpressionException {
+        assertThat(apply("[value == 0, value < 0, value >= 0]", "-0.0")).isEqualTo("[true,false,true]");
+    }
+
+    @Test
     void theShortCutAgreesWithTheLibrary() {
         Random random = new Random(1);
         int answered = 0;

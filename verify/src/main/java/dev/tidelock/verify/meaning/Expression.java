@@ -136,7 +136,7 @@ public final class Expression {
             case NUMBER ->
                 node.isIntegralNumber() && node.canConvertToLong()
                         ? (Object) node.longValue()
-                        : (Object) node.doubleValue();
+                        : (Object) (node.doubleValue() == 0 ? 0.0 : node.doubleValue());
             case BOOLEAN -> node.booleanValue();
             case STRING -> node.textValue();
             default -> NullValue.NULL_VALUE;

@@ -12,6 +12,7 @@ class ExpressionTest {
     @Test
     void numbersCompareAcrossTypes() throws ExpressionFailure {
         assertThat(Expression.overItem("value > 2").holds(Value.json("2.5"))).isTrue();
+        assertThat(Expression.overItem("value < 0").holds(Value.json("-0.0"))).isFalse();
         assertThat(Expression.overItem("value == 2").holds(Value.json("2.0"))).isTrue();
         assertThat(Values.same(Value.json("{\"a\":1, \"b\":[20]}"), Value.json("{\"b\":[2e1],\"a\":1.0}")))
                 .isTrue();
