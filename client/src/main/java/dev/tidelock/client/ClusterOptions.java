@@ -34,6 +34,10 @@ public record ClusterOptions(
             if (!parsed.hasPort() || parsed.getHost().isEmpty()) {
                 throw new IllegalArgumentException("'" + address + "' is not HOST:PORT");
             }
+            if (!Servers.isDiallable(address)) {
+                throw new IllegalArgumentException(
+                        "gRPC cannot dial '" + address + "': a host name has only letters, digits, '-' and '.'");
+            }
         }
     }
 

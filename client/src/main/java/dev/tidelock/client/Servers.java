@@ -9,6 +9,8 @@ import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,7 +60,17 @@ final class Servers {
     }
 
     void learn(Collection<String> addresses) {
-        known.addAllAbsent(addresses);
+        known.addAllAbsent(addresses.stream().filter(Servers::isDiallable).toList());
+    }
+
+    /** gRPC throws on a host that a URI does not allow, such as one with an underscore. */
+    static boolean isDiallable(String address) {
+        try {
+            HostAndPort server = HostAndPort.fromString(address);
+            return new URI(null, null, server.getHost(), server.getPort(), null, null, null).getHost() != null;
+        } catch (URISyntaxException e) {
+            return false;
+        }
     }
 
     /** The known addresses, with those that have been silent or unreachable last. */
@@ -74,7 +86,8 @@ final class Servers {
 
     boolean mayDial(String address, long nowNanos) {
         Long troubledAt = troubledAtNanos.get(address);
-        return troubledAt == null || channels.containsKey(address) || nowNanos - troubledAt >= REDIAL_NANOS;
+        return channels.containsKey(address)
+                || ((troubledAt == null || nowNanos - troubledAt >= REDIAL_NANOS) && isDiallable(address));
     }
 
     void answered(String address) {

@@ -81,6 +81,8 @@ class ThrowawayClusterTest {
             assertThat(tidelock.admin().call("status", "")).contains("\"name\":\"orders\"");
             assertThatThrownBy(() -> tidelock.admin().call("stauts", "{}"))
                     .hasMessageContaining("did you mean 'status'?");
+            assertThatThrownBy(() -> tidelock.admin().call("status", "{\"" + "港".repeat(3000) + "\": 1}"))
+                    .hasMessageContaining("港港港");
 
             var step = new CompletableFuture<String>();
             Thread.startVirtualThread(() -> tidelock.admin().trace("orders", json -> !step.complete(json)));

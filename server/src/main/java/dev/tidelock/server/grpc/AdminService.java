@@ -1,5 +1,6 @@
 package dev.tidelock.server.grpc;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.AdminReply;
@@ -101,6 +102,9 @@ final class AdminService extends AdminGrpc.AdminImplBase implements ServerInterc
     }
 
     private static Status status(ApiException e) {
-        return e.failure().status(StringUtils.abbreviate(e.getMessage(), MESSAGE_LENGTH));
+        // Outside ASCII, one character takes up to nine bytes there instead of three.
+        String message = String.valueOf(e.getMessage());
+        int length = CharMatcher.ascii().matchesAllOf(message) ? MESSAGE_LENGTH : MESSAGE_LENGTH / 3;
+        return e.failure().status(StringUtils.abbreviate(message, length));
     }
 }
