@@ -1,5 +1,6 @@
 # shellcheck shell=bash
 # What the benchmarks share: a throwaway local cluster from port $TIDELOCK_PORT on, and a load generator beside it.
+# It needs jq.
 
 tidelock=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../bin/tidelock
 port=${TIDELOCK_PORT:-7400}
@@ -10,12 +11,12 @@ trap '[[ -z $bench_pid ]] || kill "$bench_pid"; "$tidelock" down --dir "$dir" >/
 # Takes the options of `up`. Called again, it restarts the servers that are not running.
 start_cluster() {
   "$tidelock" up --dir "$dir" --port "$port" "$@" >&2
-  TIDELOCK_CLUSTER=$(grep -o '"address" *: *"[^"]*' "$dir/cluster.json" | sed 's/.*"//' | paste -sd,)
+  TIDELOCK_CLUSTER=$(jq -r '[.servers[].address] | join(",")' "$dir/cluster.json")
   export TIDELOCK_CLUSTER
 }
 
 pid_of() {
-  tr -d ' \n' <"$dir/cluster.json" | grep -o "\"id\":\"$1\"[^}]*" | sed 's/.*"pid":\([0-9]*\).*/\1/'
+  jq --arg id "$1" '.servers[] | select(.id == $id) | .pid' "$dir/cluster.json"
 }
 
 # Takes the arguments of `bench`, and leaves it running.
