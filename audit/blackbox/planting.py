@@ -45,6 +45,7 @@ def plant_errors(record: Record, random: Random) -> Iterator[tuple[str, bool]]:
         error = random.choice(ERRORS)
         copy = Record([replace(each) for each in exchanges], record.faults)
         takes = [each for each in operations_of(copy) if each.step and not each.is_put]
-        index = random.randrange(len(takes) // 4)
-        error(takes[index + 1], takes[index])
-        yield f"{error.__name__[1:]} at {takes[index + 1]}", bool(judge(copy, operations_of(copy), [case]))
+        take = takes[random.randrange(1, len(takes) // 4)]
+        # Far apart, since neighbours whose puts overlapped may rightly change places.
+        error(take, takes[-1])
+        yield f"{error.__name__[1:]} at {take}", bool(judge(copy, operations_of(copy), [case]))
