@@ -121,9 +121,13 @@ final class Source {
         writer.put(item, ItemShape.OPENING.length(), kinds[combination], due, nowNanos, onSettled);
     }
 
+    /** The rate climbs from nothing through the first half of the warm-up, so that cold servers gather no backlog. */
     private void drawNextDue() {
-        activeNanos += arrivals.nextExponential() * 1e9 * burst.dutyCycle() / member.putsPerSecond();
-        dueNanos = activeNanos < timeline.stopAt ? burst.after((long) activeNanos) : timeline.stopAt;
+        double rampNanos = timeline.measureFrom / 2.0;
+        do {
+            activeNanos += arrivals.nextExponential() * 1e9 * burst.dutyCycle() / member.putsPerSecond();
+            dueNanos = activeNanos < timeline.stopAt ? burst.after((long) activeNanos) : timeline.stopAt;
+        } while (dueNanos < rampNanos && arrivals.nextDouble(rampNanos) > dueNanos);
     }
 
     private void wakeAt(long nanos) {

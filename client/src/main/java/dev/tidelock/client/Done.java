@@ -8,10 +8,10 @@ import java.util.function.LongSupplier;
 
 /** How far a session's {@code done} has been sent and saved. Guarded by the session's lock. */
 final class Done {
-    /** Beyond these, {@code done} goes at once, to keep well within what the cluster keeps for a client. */
-    private static final long URGENT_OPERATIONS = 8_192;
+    /** Beyond these, {@code done} goes at once, since all three copies keep the outcomes in memory until then. */
+    private static final long URGENT_OPERATIONS = 1_024;
 
-    private static final long URGENT_BYTES = 4 << 20;
+    private static final long URGENT_BYTES = 256 << 10;
 
     private record Waiter(long seq, CompletableFuture<Void> saved) {}
 

@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +23,7 @@ final class Relay {
         Map<Integer, List<Messages.Share>> byNeighbour = new TreeMap<>();
         for (Messages.Share share : prepare.getSharesList()) {
             if (share.getRouteList().getLast() == shard) {
-                region.voter.prepare(Wire.roundId(region.id, prepare.getRound()), share, prepare.getItemsList());
+                region.voter.prepare(Wire.roundId(region.id, prepare.getRound()), share, Wire.items(prepare));
             } else {
                 byNeighbour
                         .computeIfAbsent(nextHop(share.getRouteList()), hop -> new ArrayList<>())
@@ -73,12 +74,18 @@ final class Relay {
 
     /** Items that none of the shares gets are left blank, which keeps the numbers of the others. */
     private static Messages.Prepare narrow(Messages.Prepare prepare, List<Messages.Share> shares) {
-        boolean[] needed = new boolean[prepare.getItemsCount() + 1];
-        shares.forEach(share -> Wire.needs(share).forEach(need -> needed[need.getItem()] = true));
-        Messages.Prepare.Builder narrowed =
-                Messages.Prepare.newBuilder().setRound(prepare.getRound()).addAllShares(shares);
-        for (int index = 0; index < prepare.getItemsCount(); index++) {
-            narrowed.addItems(needed[index + 1] ? prepare.getItems(index) : Messages.Item.getDefaultInstance());
+        List<Messages.Item> items = Wire.items(prepare);
+        BitSet needed = new BitSet();
+        for (int share = 0; share < shares.size() && needed.nextClearBit(1) <= items.size(); share++) {
+            Wire.needs(shares.get(share)).forEach(need -> needed.set(need.getItem()));
+        }
+        Messages.Prepare.Builder narrowed = prepare.toBuilder().clearShares().addAllShares(shares);
+        if (needed.nextClearBit(1) <= items.size()) {
+            Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
+            for (int index = 0; index < items.size(); index++) {
+                cargo.addItems(needed.get(index + 1) ? items.get(index) : Messages.Item.getDefaultInstance());
+            }
+            narrowed.setCargo(cargo.build().toByteString());
         }
         return narrowed.build();
     }

@@ -51,7 +51,7 @@ final class Round {
     /** It has given up its reservations, so that a silent voter keeps nobody else from a sink. */
     boolean overdue;
 
-    private final Messages.Prepare.Builder prepare = Messages.Prepare.newBuilder();
+    private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
     private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
 
     Round(RoundId id, long startNanos) {
@@ -94,6 +94,8 @@ final class Round {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
         }
         yetToVote.addAll(shares.keySet());
+        Messages.Prepare.Builder prepare =
+                Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
         shares.forEach((piece, needs) -> prepare.addShares(Messages.Share.newBuilder()
                 .addAllRoute(piece.route)
                 .setNeeds(needs.build().toByteString())));
@@ -130,6 +132,6 @@ final class Round {
 
     private int addItem(Value value) {
         bytes += value.size();
-        return prepare.addItems(Wire.item(value)).getItemsCount();
+        return cargo.addItems(Wire.item(value)).getItemsCount();
     }
 }

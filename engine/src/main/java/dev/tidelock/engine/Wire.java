@@ -1,11 +1,10 @@
 package dev.tidelock.engine;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.model.Value;
-import java.io.UncheckedIOException;
 import java.util.List;
 
 /** Converts between the engine's types and those of its messages. */
@@ -25,11 +24,11 @@ final class Wire {
     }
 
     static List<Messages.Need> needs(Messages.Share share) {
-        try {
-            return Messages.Needs.parseFrom(share.getNeeds()).getNeedsList();
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Links.parse(Messages.Needs.parser(), share.getNeeds()).getNeedsList();
+    }
+
+    static List<Messages.Item> items(Messages.Prepare prepare) {
+        return Links.parse(Messages.Cargo.parser(), prepare.getCargo()).getItemsList();
     }
 
     static Messages.Round round(RoundId id) {

@@ -2,6 +2,7 @@ package dev.tidelock.engine.link;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Parser;
 import dev.tidelock.engine.proto.Messages;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +72,7 @@ public final class Links {
     /** Hands the frames received since the last turn to the listener, and then judges silences. */
     public void deliver(long nowNanos) {
         for (ByteString bytes = inbox.poll(); bytes != null; bytes = inbox.poll()) {
-            Messages.Frame frame = parse(bytes);
+            Messages.Frame frame = parse(Messages.Frame.parser(), bytes);
             Link link = links.get(frame.getShard());
             if (link != null) {
                 link.receive(frame, nowNanos);
@@ -105,11 +106,12 @@ public final class Links {
         return Messages.Epoch.newBuilder().setTerm(term).setNumber(++epochs).build();
     }
 
-    private static Messages.Frame parse(ByteString bytes) {
+    /** The result refers to {@code bytes} rather than copying from them. */
+    public static <T> T parse(Parser<T> parser, ByteString bytes) {
         try {
             CodedInputStream in = bytes.newCodedInput();
             in.enableAliasing(true);
-            return Messages.Frame.parseFrom(in);
+            return parser.parseFrom(in);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
