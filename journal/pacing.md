@@ -7,7 +7,7 @@ would use a core at 500 requests a second. A fixed tick avoids that, but adds ha
 
 ## Choice
 
-After a turn that sent or logged something, the next waits for the larger of:
+After a turn that logged something, the next waits for the larger of:
 
 - 0 at up to 1,000 inputs a second, rising to 2 ms at 9,000;
 - while a record is uncommitted, a third of the usual commit time, and at most 5 ms (3 ms before 22ae488).
@@ -18,7 +18,7 @@ the machine is short of CPU. Commits are never paced: answers leave at once. Dur
 The constants come from the costs above, not from a search, and no other rule has been measured against this one. With it, at bde1911,
 Quaymark at 2,000 puts/s on 9 servers at three sites had p50 18 ms and p99 79 ms, on a machine at load 60.
 
-## Open
+## Frames
 
-Frames are paced with records, so a busy relay adds up to a gap at each hop. If long chains show this, take turns more often and join
-their records into one append.
+At first a turn that only sent frames was paced too, which cost a busy relay up to a gap at each hop. Since a9b43af only records are, and
+the network thread takes the turn of a sleeping shard itself. `speed.md` has the figures.
