@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that need no cluster. */
 class OfflineCommandsTest {
@@ -44,6 +46,15 @@ class OfflineCommandsTest {
         JsonNode shape =
                 cli.ok("check", "examples/quaymark/berthing.treo", "--json").json();
         assertThat(shape.path("channels").asInt()).isEqualTo(15 + (3 * 5 + 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"broadcast", "bays", "funnel"})
+    void checkSettlesAThousandBranchesInASmallHeap(String shape) {
+        JsonNode result = cli.with("TIDELOCK_JAVA_OPTS", "-Xmx256m")
+                .ok("check", "examples/hard/" + shape + ".treo", "--param", "n=1000", "--json")
+                .json();
+        assertThat(result.path("verdict").asText()).isEqualTo("none");
     }
 
     @Test
