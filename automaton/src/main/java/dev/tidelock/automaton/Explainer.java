@@ -3,6 +3,7 @@ package dev.tidelock.automaton;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,38 +54,53 @@ final class Explainer implements View {
         }
         supposed.clear();
         supposed.add(end);
-        List<Obstacle> obstacles = new ArrayList<>();
+        List<Integer> missing = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS; round++) {
             if (searchThrough(end)) {
-                List<Obstacle> found = obstacles.isEmpty() ? new ArrayList<>(objections()) : obstacles;
-                found.addAll(behindFilters(end));
-                return found.stream().distinct().toList();
+                List<Obstacle> objections = missing.isEmpty() ? objections() : List.of();
+                missing.addAll(behindFilters(end));
+                if (missing.size() <= MAX_ROUNDS) {
+                    missing.removeIf(terminal -> !couldShareStep(end, terminal));
+                }
+                return Stream.concat(objections.stream(), missing.stream().map(this::obstacle))
+                        .distinct()
+                        .toList();
             }
-            if (!supposeWhatWasMissing(obstacles)) {
-                obstacles.add(structure(deadEnd()));
-                break;
+            if (!supposeWhatWasMissing(missing)) {
+                return Stream.concat(missing.stream().map(this::obstacle), Stream.of(structure(deadEnd())))
+                        .toList();
             }
         }
-        return obstacles;
+        return missing.stream().map(this::obstacle).toList();
+    }
+
+    /** A search also stumbles over terminals on branches that are shut anyway, such as one whose turn it is not. */
+    private boolean couldShareStep(int end, int terminal) {
+        if (circuit.kind[terminal] == Kind.CELL) {
+            return true;
+        }
+        search.reset();
+        search.colouring.need(circuit.firstNode(terminal), Causes.NONE);
+        return solveThrough(end) || search.gaveUp();
     }
 
     /** Supposes ready every terminal that turned the last search back, and returns whether there was one. */
-    private boolean supposeWhatWasMissing(List<Obstacle> missing) {
+    private boolean supposeWhatWasMissing(List<Integer> missing) {
         int before = missing.size();
         IntSet reads = search.colouring.reads;
         for (int i = 0; i < reads.size(); i++) {
             int atom = reads.get(i);
             if (atom < circuit.terminals && !usable(atom)) {
                 supposed.add(atom);
-                missing.add(obstacle(atom));
+                missing.add(atom);
             }
         }
         return missing.size() > before;
     }
 
     /** Goes on from a candidate. A terminal counts only if an unknown item gets further once it is supposed ready. */
-    private List<Obstacle> behindFilters(int end) {
-        List<Obstacle> suspects = new ArrayList<>();
+    private List<Integer> behindFilters(int end) {
+        List<Integer> suspects = new ArrayList<>();
         int proven = 0;
         int passed = guesses(Colouring.PASS);
         for (int round = 0; round < MAX_ROUNDS && guesses(Colouring.LOSE) > 0; round++) {
@@ -116,6 +132,10 @@ final class Explainer implements View {
 
     private boolean searchThrough(int end) {
         search.reset();
+        return solveThrough(end);
+    }
+
+    private boolean solveThrough(int end) {
         if (circuit.kind[end] == Kind.SOURCE) {
             search.seed(end);
         } else {

@@ -59,6 +59,13 @@ class AutomatonTest {
     }
 
     @Test
+    void aReaderWhoseTurnItIsNotIsNoCause() {
+        rig.add(ROUTER, "a", "x y").add(SYNC, "x", "b").add(SYNC, "y", "c");
+        rig.add(DRAIN, "x turnOfB", "").add(DRAIN, "y turnOfC", "").ports("a turnOfB turnOfC", "b c");
+        assertThat(rig.request("a turnOfC").explain("a")).containsExactly("c");
+    }
+
+    @Test
     void aWaitingItemThatItsFilterDropsNeedsNoReader() {
         rig.add(new Primitive.Filter("value > 0"), "a", "b").ports("a", "b");
         assertThat(rig.put("a", "0").explain("a")).isEmpty();
