@@ -4,6 +4,7 @@ import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -64,6 +65,9 @@ final class PutCommand implements Callable<Integer> {
             case Events.Refused refused -> options.reportRefused("put", writer, refused);
             case Events.Unknown unknown ->
                 options.reportUnknown("put", writer, unknown, options.repeat(writer, unknown.seq(), "put", port, json));
+            case Events.Rejected(var _, var error)
+            when error.code() == TidelockException.Code.CONFLICT ->
+                throw Failure.badInput(String.valueOf(error.getMessage()));
             case Events.Rejected rejected -> throw rejected.error();
             case Events.Ended _ -> Failure.REFUSED;
         };

@@ -54,8 +54,7 @@ class PutAndTakeTest {
         Object[] take = {"take", "again/out", "--client", "r", "--seq", 1, "--json"};
         assertThat(cli.ok(put).out()).isEqualTo(cli.ok(put).out());
         assertThat(cli.ok(take).out()).isEqualTo(cli.ok(take).out());
-        assertThat(cli.run("put", "again/in", 2, "--client", "w", "--seq", 1).exitCode())
-                .isNotZero();
+        cli.run("put", "again/in", 2, "--client", "w", "--seq", 1).exits(2);
         cli.run("take", "again/out", "--timeout", "100ms").exits(1);
     }
 
