@@ -158,8 +158,11 @@ function facts(description, activity) {
   const { channels } = description.connector;
   const placed = description.nodes.filter((node) => node.shard >= 0);
   const flowing = activity.flowing.reduce((sum, flag) => sum + flag, 0);
+  // As `check` counts: a router stands for the plain channels that Reo builds it from.
+  const sizes = channels.map(({ primitive, outputs }) => (primitive.is === "Router" ? 2 + 3 * outputs.length : 1));
+  const size = sizes.reduce((sum, each) => sum + each, 0);
   return [
-    counted(channels.length, "channel"),
+    counted(size, "channel"),
     counted(new Set(placed.map((node) => node.region)).size, "region"),
     counted(channels.filter((channel) => isCut(description, channel)).length, "cut"),
     counted(new Set(placed.map((node) => node.server).filter(Boolean)).size, "server"),

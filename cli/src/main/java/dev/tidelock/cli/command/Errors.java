@@ -71,7 +71,7 @@ final class Errors {
             case UNREACHABLE ->
                 Failure.unknown(
                         message + "\n  `tidelock up` starts a local cluster; --cluster or TIDELOCK_CLUSTER names"
-                                + " another.");
+                                + " another. One with TLS needs TIDELOCK_CA.");
             case SUPERSEDED, FORGOTTEN, CLOSED, INTERNAL -> Failure.unknown(message);
         };
     }
