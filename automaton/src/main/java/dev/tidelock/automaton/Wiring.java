@@ -1,9 +1,11 @@
 package dev.tidelock.automaton;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.MergedNodes;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +33,7 @@ final class Wiring {
     /** In the order of {@link Circuit}, and over nodes that have yet to be {@link #merged}. */
     final List<Atom> atoms = new ArrayList<>();
 
-    private final int[] parent;
+    private final MergedNodes nodes;
 
     Wiring(List<Fragment> fragments) {
         List<Atom> channels = new ArrayList<>();
@@ -57,45 +59,24 @@ final class Wiring {
             openCuts.add(half.cut());
             atoms.add(terminal(half.cut().outgoing(), half.node()));
         }
-        parent = new int[nodeNames.size()];
-        Arrays.setAll(parent, node -> node);
+        nodes = new MergedNodes(nodeNames.size());
         addWithoutSyncs(channels);
     }
 
     /** The node that stands for this one. */
     int merged(int node) {
-        while (parent[node] != node) {
-            parent[node] = parent[parent[node]];
-            node = parent[node];
-        }
-        return node;
+        return nodes.root(node);
     }
 
     private void addWithoutSyncs(List<Atom> channels) {
-        int[] readers = new int[parent.length];
-        int[] writers = new int[parent.length];
-        for (List<Atom> list : List.of(atoms, channels)) {
-            for (Atom atom : list) {
-                for (int node : atom.inputs()) {
-                    readers[node]++;
-                }
-                for (int node : atom.outputs()) {
-                    writers[node]++;
-                }
-            }
+        for (Atom atom : Iterables.concat(atoms, channels)) {
+            Arrays.stream(atom.inputs()).forEach(nodes::addReader);
+            Arrays.stream(atom.outputs()).forEach(nodes::addWriter);
         }
         for (Atom atom : channels) {
-            if (atom.kind() == Kind.SYNC) {
-                int from = merged(atom.inputs()[0]);
-                int to = merged(atom.outputs()[0]);
-                if (from != to && (writers[to] == 1 || readers[from] == 1)) {
-                    parent[to] = from;
-                    readers[from] += readers[to] - 1;
-                    writers[from] += writers[to] - 1;
-                    continue;
-                }
+            if (atom.kind() != Kind.SYNC || !nodes.eraseSync(atom.inputs()[0], atom.outputs()[0])) {
+                atoms.add(atom);
             }
-            atoms.add(atom);
         }
     }
 

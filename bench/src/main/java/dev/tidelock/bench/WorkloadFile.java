@@ -10,6 +10,7 @@ import dev.tidelock.client.SessionOptions;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Wildcard;
 import dev.tidelock.treo.Treo;
 import dev.tidelock.treo.TreoException;
 import java.nio.file.Files;
@@ -21,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,20 +140,17 @@ final class WorkloadFile {
 
     /** A wildcard that also covers ports of the other direction leaves those out. */
     private List<Port> matching(Yaml pattern, Operation operation) {
-        Predicate<String> matches = Pattern.compile(Arrays.stream(pattern.text().split("\\*+", -1))
-                        .map(Pattern::quote)
-                        .collect(Collectors.joining(".*")))
-                .asMatchPredicate();
+        Wildcard wildcard = new Wildcard(pattern.text());
         Stream<Port> candidates = operation == Operation.TAKE && pattern.text().endsWith("/" + Connector.DEAD_LETTER)
                 ? deployments.keySet().stream().map(name -> new Port(name, Connector.DEAD_LETTER))
                 : ports(operation);
         List<Port> ports =
-                candidates.filter(port -> matches.test(port.toString())).toList();
+                candidates.filter(port -> wildcard.matches(port.toString())).toList();
         if (!ports.isEmpty()) {
             return ports;
         }
         boolean puts = operation == Operation.PUT;
-        if (ports(puts ? Operation.TAKE : Operation.PUT).map(Port::toString).anyMatch(matches)) {
+        if (ports(puts ? Operation.TAKE : Operation.PUT).map(Port::toString).anyMatch(wildcard::matches)) {
             throw pattern.fault("'" + pattern.text() + "' matches only " + (puts ? "outputs" : "inputs")
                     + ", and a service " + (puts ? "puts to an input" : "takes from an output"));
         }

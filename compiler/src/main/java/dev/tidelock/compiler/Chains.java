@@ -1,6 +1,7 @@
 package dev.tidelock.compiler;
 
 import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
@@ -103,7 +104,7 @@ final class Chains {
             Link link = links.get(last);
             if (link == null
                     || done.get(link.fifo())
-                    || capacity + fifo(link.fifo()).capacity() > ConnectorCheck.MAX_CAPACITY) {
+                    || capacity + fifo(link.fifo()).capacity() > ConnectorLimits.FIFO_PLACES) {
                 break;
             }
             inner.addAll(link.nodes());

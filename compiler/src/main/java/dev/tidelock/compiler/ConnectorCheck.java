@@ -8,6 +8,7 @@ import dev.tidelock.automaton.Expressions;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Connector.Port;
+import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Primitive;
@@ -24,10 +25,6 @@ import java.util.regex.Pattern;
 
 /** Validates a connector that was not made by the Treo compiler in this process. JSON may leave any field null. */
 public final class ConnectorCheck {
-    static final int MAX_CHANNELS = 500_000;
-    static final int MAX_CAPACITY = 1_000_000;
-    private static final int MAX_NODES = 1_000_000;
-    private static final int MAX_EXPRESSIONS = 10_000;
     private static final int MAX_ITEM_BYTES = 1 << 20;
     private static final int MAX_DEPTH = 256;
     private static final Pattern NODE_NAME = Pattern.compile("[\\w.#/\\[\\]-]{1,2048}");
@@ -46,9 +43,11 @@ public final class ConnectorCheck {
     public static void validate(Connector connector) {
         require(Objects.nonNull(connector), "the connector is missing");
         List<String> nodes = whole(connector.nodes(), "nodes");
-        require(nodes.size() <= MAX_NODES, "over the limit of 1,000,000 nodes");
-        require(whole(connector.ports(), "ports").size() <= MAX_NODES, "over the limit of 1,000,000 ports");
-        require(whole(connector.channels(), "channels").size() <= MAX_CHANNELS, "over the limit of 500,000 channels");
+        require(nodes.size() <= ConnectorLimits.NODES, "over the limit of 1,000,000 nodes");
+        require(whole(connector.ports(), "ports").size() <= ConnectorLimits.NODES, "over the limit of 1,000,000 ports");
+        require(
+                whole(connector.channels(), "channels").size() <= ConnectorLimits.CHANNELS,
+                "over the limit of 500,000 channels");
         checkNames(nodes, "node");
         ConnectorCheck check = new ConnectorCheck(nodes.size());
         checkNames(whole(Lists.transform(connector.ports(), Port::name), "names of ports"), "port");
@@ -109,7 +108,9 @@ public final class ConnectorCheck {
     }
 
     private static void checkFifo(Primitive.Fifo fifo) {
-        require(fifo.capacity() >= 1 && fifo.capacity() <= MAX_CAPACITY, "a fifo has from 1 to 1,000,000 places");
+        require(
+                fifo.capacity() >= 1 && fifo.capacity() <= ConnectorLimits.FIFO_PLACES,
+                "a fifo has from 1 to 1,000,000 places");
         require(whole(fifo.initial(), "items").size() <= fifo.capacity(), "the fifo has more items than places");
         fifo.initial().forEach(ConnectorCheck::checkItem);
     }
@@ -167,7 +168,9 @@ public final class ConnectorCheck {
     private void checkExpression(String text, List<String> variables) {
         require(Objects.nonNull(text), "an expression is missing");
         if (expressions.add(new Expression(text, variables))) {
-            require(expressions.size() <= MAX_EXPRESSIONS, "over the limit of 10,000 different expressions");
+            require(
+                    expressions.size() <= ConnectorLimits.DIFFERENT_EXPRESSIONS,
+                    "over the limit of 10,000 different expressions");
             Expressions.problem(text, variables).ifPresent(problem -> {
                 throw new PlanException("\"" + shown(text) + "\" is not a valid CEL expression: " + problem);
             });

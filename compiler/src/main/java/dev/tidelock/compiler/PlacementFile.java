@@ -1,13 +1,8 @@
 package dev.tidelock.compiler;
 
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
-import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import com.google.common.base.Ascii;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.model.PlacementRule;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -16,11 +11,29 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.events.AliasEvent;
+import org.snakeyaml.engine.v2.events.DocumentEndEvent;
+import org.snakeyaml.engine.v2.events.DocumentStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
+import org.snakeyaml.engine.v2.events.MappingEndEvent;
+import org.snakeyaml.engine.v2.events.MappingStartEvent;
+import org.snakeyaml.engine.v2.events.ScalarEvent;
+import org.snakeyaml.engine.v2.events.SequenceEndEvent;
+import org.snakeyaml.engine.v2.events.SequenceStartEvent;
+import org.snakeyaml.engine.v2.events.StreamEndEvent;
+import org.snakeyaml.engine.v2.events.StreamStartEvent;
+import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.Tag;
+import org.snakeyaml.engine.v2.resolver.CoreScalarResolver;
 
 /** Reads placement rules from YAML. Every fault is a {@link PlanException} that names the file and the line. */
 public final class PlacementFile {
@@ -28,17 +41,18 @@ public final class PlacementFile {
     private static final int MAX_COLUMNS_SHOWN = 160;
     private static final List<String> KEYS = List.of("nodes", "site", "durability", "spread");
     private static final String SHAPE = "a placement file is one list of rules, such as: - {nodes: \"in*\", site: a}";
-    private static final YAMLFactory YAML = YAMLFactory.builder()
-            // Otherwise a node or site named "on" or "no" would be read as a bool.
-            .enable(YAMLParser.Feature.PARSE_BOOLEAN_LIKE_WORDS_AS_STRINGS)
-            .build();
+    private static final CoreScalarResolver SCALARS = new CoreScalarResolver(false);
 
     private final Path file;
     private final String text;
 
+    // Read as events and not as a tree, so that deep nesting is refused at its first level.
+    private final Iterator<Event> events;
+
     private PlacementFile(Path file, String text) {
         this.file = file;
         this.text = text;
+        events = new Parse(LoadSettings.builder().build()).parseString(text).iterator();
     }
 
     /**
@@ -60,86 +74,101 @@ public final class PlacementFile {
         }
     }
 
-    private List<PlacementRule> rules(Connector connector, Set<String> sites) throws IOException {
-        try (YAMLParser parser = YAML.createParser(text)) {
+    private List<PlacementRule> rules(Connector connector, Set<String> sites) {
+        try {
             List<PlacementRule> rules = new ArrayList<>();
-            if (parser.nextToken() == null) {
+            Event event = next();
+            if (event instanceof StreamEndEvent) {
                 return rules;
             }
-            expect(parser, parser.hasToken(JsonToken.START_ARRAY), SHAPE);
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                expect(parser, parser.hasToken(JsonToken.START_OBJECT), SHAPE);
+            expect(event, event instanceof SequenceStartEvent, SHAPE);
+            for (event = next(); !(event instanceof SequenceEndEvent); event = next()) {
+                expect(event, event instanceof MappingStartEvent, SHAPE);
                 expect(
-                        parser,
+                        event,
                         rules.size() < RuleCheck.MAX_RULES,
                         "over the limit of " + RuleCheck.MAX_RULES + " rules");
-                JsonLocation start = parser.currentTokenLocation();
-                PlacementRule rule = rule(parser);
+                PlacementRule rule = rule(event);
                 Optional<String> problem = RuleCheck.problem(rule, connector, sites);
                 if (problem.isPresent()) {
-                    throw fault(start, problem.get());
+                    throw fault(event.getStartMark(), problem.get());
                 }
                 rules.add(rule);
             }
-            expect(parser, parser.nextToken() == null, SHAPE);
+            event = next();
+            expect(event, event instanceof StreamEndEvent, SHAPE);
             return rules;
-        } catch (JsonProcessingException e) {
-            if (e.getCause() instanceof MarkedYAMLException marked) {
-                var mark = marked.getProblemMark();
-                String advice = String.valueOf(marked.getContext()).contains("alias")
-                                || marked.getProblem().contains("[")
-                        ? "; put a pattern with '*' or '[' in quotes"
-                        : "";
-                throw fault(
-                        mark.getLine() + 1, mark.getColumn() + 1, "not valid YAML: " + marked.getProblem() + advice);
-            }
-            throw fault(e.getLocation(), "not valid YAML: " + e.getOriginalMessage());
+        } catch (MarkedYamlEngineException e) {
+            String advice = String.valueOf(e.getContext()).contains("alias")
+                            || e.getProblem().contains("[")
+                    ? "; put a pattern with '*' or '[' in quotes"
+                    : "";
+            throw fault(e.getProblemMark(), "not valid YAML: " + e.getProblem() + advice);
+        } catch (YamlEngineException e) {
+            throw fault(1, 1, "not valid YAML: " + e.getMessage());
         }
     }
 
-    private PlacementRule rule(YAMLParser parser) throws IOException {
-        JsonLocation start = parser.currentTokenLocation();
+    private PlacementRule rule(Event start) {
         Map<String, String> values = new HashMap<>();
-        while (parser.nextToken() != JsonToken.END_OBJECT) {
-            String key = parser.currentName();
+        for (Event event = next(); !(event instanceof MappingEndEvent); event = next()) {
+            String key = scalar(event);
             expect(
-                    parser,
+                    event,
                     KEYS.contains(key),
                     "unknown key '" + key + "' (the keys are " + String.join(", ", KEYS) + ")"
-                            + RuleCheck.suggest(key, KEYS.stream()));
-            expect(parser, !values.containsKey(key), "the key '" + key + "' is in this rule twice");
-            JsonToken value = parser.nextToken();
+                            + NearNames.suggest(key, KEYS));
+            expect(event, !values.containsKey(key), "the key '" + key + "' is in this rule twice");
+            Event value = next();
             expect(
-                    parser,
-                    !parser.isCurrentAlias(),
+                    value,
+                    !(value instanceof AliasEvent),
                     "aliases are not read; put a pattern that starts with '*' in quotes");
             if (key.equals("spread")) {
-                expect(parser, value.isBoolean(), "'spread' is true or false");
+                expect(value, isPlain(value, Tag.BOOL), "'spread' is true or false");
             }
-            expect(
-                    parser,
-                    value.isScalarValue()
-                            && value != JsonToken.VALUE_NULL
-                            && !parser.getText().isEmpty(),
-                    "'" + key + "' needs one value");
-            values.put(key, parser.getText());
+            expect(value, !scalar(value).isEmpty() && !isPlain(value, Tag.NULL), "'" + key + "' needs one value");
+            values.put(key, scalar(value));
         }
         String nodes = values.get("nodes");
         if (nodes == null) {
-            throw fault(start, RuleCheck.NEEDS_NODES);
+            throw fault(start.getStartMark(), RuleCheck.NEEDS_NODES);
         }
         return new PlacementRule(
                 nodes, values.get("site"), values.get("durability"), Boolean.parseBoolean(values.get("spread")));
     }
 
-    private void expect(JsonParser parser, boolean condition, String problem) {
+    private Event next() {
+        Event event = events.next();
+        while (event instanceof StreamStartEvent
+                || event instanceof DocumentStartEvent
+                || event instanceof DocumentEndEvent) {
+            event = events.next();
+        }
+        return event;
+    }
+
+    /** Empty for a list or a mapping. */
+    private static String scalar(Event event) {
+        return event instanceof ScalarEvent scalar ? scalar.getValue() : "";
+    }
+
+    private static boolean isPlain(Event event, Tag type) {
+        return event instanceof ScalarEvent scalar
+                && SCALARS.resolve(scalar.getValue(), scalar.isPlain()).equals(type);
+    }
+
+    private void expect(Event event, boolean condition, String problem) {
         if (!condition) {
-            throw fault(parser.currentTokenLocation(), problem);
+            throw fault(event.getStartMark(), problem);
         }
     }
 
-    private PlanException fault(JsonLocation place, String cause) {
-        return fault(Math.max(1, place.getLineNr()), Math.max(1, place.getColumnNr()), cause);
+    private PlanException fault(Optional<Mark> place, String cause) {
+        return fault(
+                place.map(Mark::getLine).orElse(0) + 1,
+                place.map(Mark::getColumn).orElse(0) + 1,
+                cause);
     }
 
     private PlanException fault(int line, int column, String cause) {

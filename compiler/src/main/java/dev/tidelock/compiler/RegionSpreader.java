@@ -1,6 +1,7 @@
 package dev.tidelock.compiler;
 
 import dev.tidelock.model.Connector.Port;
+import dev.tidelock.model.ConnectorLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -126,7 +127,7 @@ final class RegionSpreader {
                 Cluster cluster = cluster(writerIsFree ? chain.from() : chain.to());
                 boolean tied = !chains.maySplit(chain);
                 cluster.tiedToNeighbour |= tied;
-                long vote = tied ? ConnectorCheck.MAX_CHANNELS : 1;
+                long vote = tied ? ConnectorLimits.CHANNELS : 1;
                 cluster.neighbours.merge(nodeShards[writerIsFree ? chain.to() : chain.from()], vote, Long::sum);
             }
         }

@@ -1,17 +1,15 @@
 package dev.tidelock.compiler;
 
-import com.google.common.base.Splitter;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.model.PlacementRule;
-import java.util.Comparator;
+import dev.tidelock.model.Wildcard;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** What a placement rule matches, and what can be wrong with one. */
 final class RuleCheck {
@@ -22,10 +20,10 @@ final class RuleCheck {
 
     /** The nodes of the main component that the pattern matches, in the connector's order. */
     static IntStream matches(String pattern, Connector connector) {
-        List<String> pieces = Splitter.on('*').splitToList(pattern);
+        Wildcard wildcard = new Wildcard(pattern);
         List<String> nodes = connector.nodes();
         return IntStream.range(0, nodes.size())
-                .filter(node -> matches(pieces, nodes.get(node)) && Wiring.isMain(nodes.get(node)));
+                .filter(node -> wildcard.matches(nodes.get(node)) && Wiring.isMain(nodes.get(node)));
     }
 
     /** An empty set of sites accepts any. */
@@ -48,33 +46,9 @@ final class RuleCheck {
             return Optional.of("'" + rule.nodes() + "' matches no node of the main component"
                     + (array
                             ? "; did you mean '" + rule.nodes() + "[*]'?"
-                            : suggest(rule.nodes(), connector.nodes().stream().filter(Wiring::isMain))));
+                            : NearNames.suggest(
+                                    rule.nodes(), connector.nodes().stream().filter(Wiring::isMain))));
         }
         return Optional.empty();
-    }
-
-    /** The end of a message that offers the closest of the names, if one is close. */
-    static String suggest(String wrong, Stream<String> names) {
-        LevenshteinDistance withinTwo = new LevenshteinDistance(2);
-        return names.filter(name -> withinTwo.apply(wrong, name) >= 0)
-                .min(Comparator.comparing(name -> withinTwo.apply(wrong, name)))
-                .map(name -> "; did you mean '" + name + "'?")
-                .orElse("");
-    }
-
-    // Taking each piece at its first fit is enough for '*' alone, and cannot backtrack as a regular expression can.
-    private static boolean matches(List<String> pieces, String name) {
-        if (pieces.size() == 1 || !name.startsWith(pieces.getFirst())) {
-            return pieces.size() == 1 && name.equals(pieces.getFirst());
-        }
-        int from = pieces.getFirst().length();
-        for (String piece : pieces.subList(1, pieces.size() - 1)) {
-            int found = name.indexOf(piece, from);
-            if (found < 0) {
-                return false;
-            }
-            from = found + piece.length();
-        }
-        return name.length() - from >= pieces.getLast().length() && name.endsWith(pieces.getLast());
     }
 }

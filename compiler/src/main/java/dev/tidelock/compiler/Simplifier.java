@@ -4,6 +4,7 @@ import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Fragment.Atom;
+import dev.tidelock.model.MergedNodes;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,28 +16,23 @@ final class Simplifier {
     private static final int NONE = -1;
 
     private final Draft draft;
-    private final DisjointSets merged;
-    // By the root of each merged node.
-    private final int[] writers;
-    private final int[] readers;
+    private final MergedNodes merged;
     private final List<End> ends;
 
     private Simplifier(Draft draft) {
         this.draft = draft;
-        merged = new DisjointSets(draft.nodes.size());
-        writers = new int[draft.nodes.size()];
-        readers = new int[draft.nodes.size()];
+        merged = new MergedNodes(draft.nodes.size());
         ends = new ArrayList<>(draft.ends);
         for (Atom atom : draft.atoms) {
-            atom.inputs().forEach(node -> readers[node]++);
-            atom.outputs().forEach(node -> writers[node]++);
+            atom.inputs().forEach(merged::addReader);
+            atom.outputs().forEach(merged::addWriter);
         }
         for (End end : ends) {
             if (end.node() != End.NO_NODE) {
-                (end.kind().source() ? writers : readers)[end.node()]++;
+                count(end.node(), end.kind().source());
             }
         }
-        draft.cuts.forEach(cut -> (cut.outgoing() ? readers : writers)[cut.node()]++);
+        draft.cuts.forEach(cut -> count(cut.node(), !cut.outgoing()));
     }
 
     static Fragment finish(Draft draft, int rank) {
@@ -48,32 +44,26 @@ final class Simplifier {
         return simplifier.renumber(atoms, rank);
     }
 
-    /**
-     * Two nodes act as one if the sync between them is the second's only writer or the first's only reader. The last
-     * sync of a cycle stays, as a loop, so that the cycle still has no origin.
-     */
+    private void count(int node, boolean writes) {
+        if (writes) {
+            merged.addWriter(node);
+        } else {
+            merged.addReader(node);
+        }
+    }
+
     private boolean eraseSync(Atom atom) {
-        if (!(atom.primitive() instanceof Primitive.Sync)) {
-            return false;
-        }
-        int from = merged.find(atom.inputs().getFirst());
-        int to = merged.find(atom.outputs().getFirst());
-        if (from == to || (writers[to] > 1 && readers[from] > 1)) {
-            return false;
-        }
-        int root = merged.join(from, to);
-        writers[root] = writers[from] + writers[to] - 1;
-        readers[root] = readers[from] + readers[to] - 1;
-        return true;
+        return atom.primitive() instanceof Primitive.Sync
+                && merged.eraseSync(atom.inputs().getFirst(), atom.outputs().getFirst());
     }
 
     private int[] sinksByNode() {
-        int[] sinks = new int[writers.length];
+        int[] sinks = new int[draft.nodes.size()];
         Arrays.fill(sinks, NONE);
         for (int index = 0; index < ends.size(); index++) {
             End end = ends.get(index);
             if (end.kind().sink() && end.node() != End.NO_NODE) {
-                sinks[merged.find(end.node())] = index;
+                sinks[merged.root(end.node())] = index;
             }
         }
         return sinks;
@@ -83,8 +73,8 @@ final class Simplifier {
         if (!(atom.primitive() instanceof Primitive.Lossy)) {
             return false;
         }
-        int to = merged.find(atom.outputs().getFirst());
-        if (writers[to] != 1 || readers[to] != 1 || sinks[to] == NONE) {
+        int to = merged.root(atom.outputs().getFirst());
+        if (!merged.hasOneReaderAndOneWriter(to) || sinks[to] == NONE) {
             return false;
         }
         End sink = ends.get(sinks[to]);
@@ -94,14 +84,14 @@ final class Simplifier {
 
     private Fragment renumber(List<Atom> atoms, int rank) {
         String[] bestNames = bestNames();
-        int[] numbers = new int[writers.length];
+        int[] numbers = new int[draft.nodes.size()];
         Arrays.fill(numbers, NONE);
         List<String> names = new ArrayList<>();
         UnaryOperator<Integer> number = node -> {
             if (node == End.NO_NODE) {
                 return node;
             }
-            int root = merged.find(node);
+            int root = merged.root(node);
             if (numbers[root] == NONE) {
                 numbers[root] = names.size();
                 names.add(bestNames[root]);
@@ -126,11 +116,11 @@ final class Simplifier {
 
     /** A merged node is named after the first of its members that belongs to the main component, if one does. */
     private String[] bestNames() {
-        String[] names = new String[writers.length];
+        String[] names = new String[draft.nodes.size()];
         for (int node = 0; node < names.length; node++) {
-            int root = merged.find(node);
+            int root = merged.root(node);
             String name = draft.nodes.get(node);
-            if (root == node || (Wiring.isMain(name) && !Wiring.isMain(names[root]))) {
+            if (names[root] == null || (Wiring.isMain(name) && !Wiring.isMain(names[root]))) {
                 names[root] = name;
             }
         }

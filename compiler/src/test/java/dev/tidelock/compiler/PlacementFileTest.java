@@ -54,6 +54,8 @@ class PlacementFileTest {
         - {nodes: out[1], site: a}          @ in quotes
         - {nodes: *, site: a}               @ in quotes
         - {nodes: *ut, site: a}             @ in quotes
+        - {nodes: in, site: null}           @ 'site' needs one value
+        - {nodes: in, spread: "true"}       @ 'spread' is true or false
         - in                                @ one list of rules
         - {nodes: in                        @ not valid YAML
         """)

@@ -2,6 +2,7 @@ package dev.tidelock.model;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -19,16 +20,24 @@ public final class Json {
     private Json() {}
 
     public static ByteString write(Object value) {
+        return write(MAPPER, value);
+    }
+
+    public static ByteString write(ObjectMapper mapper, Object value) {
         try {
-            return ByteString.copyFrom(MAPPER.writeValueAsBytes(value));
+            return UnsafeByteOperations.unsafeWrap(mapper.writeValueAsBytes(value));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     public static <T> T read(ByteString json, Class<T> type) {
+        return read(MAPPER, json, type);
+    }
+
+    public static <T> T read(ObjectMapper mapper, ByteString json, Class<T> type) {
         try {
-            return MAPPER.readValue(json.newInput(), type);
+            return mapper.readValue(json.newInput(), type);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package dev.tidelock.treo;
 
+import dev.tidelock.model.NearNames;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.treo.syntax.TreoParser.AtomContext;
 import dev.tidelock.treo.syntax.TreoParser.AutomatonContext;

@@ -4,17 +4,13 @@ import java.util.Locale;
 import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 
-/** The limits of one compilation, which turn runaway source into an error. docs/language.md lists them. */
+/** The limits of one compilation, which turn runaway source into an error. docs/limits.md lists them. */
 final class Budget {
     static final int MAX_FILE_BYTES = 4 << 20;
     static final int MAX_SYNTAX_DEPTH = 200;
-    static final int MAX_CHANNELS = 500_000;
-    static final int MAX_NODES = 1_000_000;
     static final int MAX_MEMBERS = 500_000;
-    static final int MAX_CAPACITY = 1_000_000;
     static final int MAX_STRING_CHARACTERS = 65_536;
     static final int MAX_NAME_CHARACTERS = 200;
-    static final int MAX_EXPRESSIONS = 10_000;
     static final int MAX_TERM_DEPTH = 32;
     static final int MAX_AUTOMATON_PORTS = 256;
     static final long STEPS_AN_INSTANCE = 10;

@@ -1,5 +1,6 @@
 package dev.tidelock.treo;
 
+import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Primitive;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -45,7 +46,7 @@ final class Builtins {
         if (capacity < 1) {
             throw new Fault(use, "a fifo needs at least one place, but is given " + capacity);
         }
-        Budget.limit(capacity, Budget.MAX_CAPACITY, use, "places in a fifo");
+        Budget.limit(capacity, ConnectorLimits.FIFO_PLACES, use, "places in a fifo");
         return new Primitive.Fifo((int) capacity, List.of());
     }
 

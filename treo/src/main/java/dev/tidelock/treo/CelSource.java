@@ -2,6 +2,7 @@ package dev.tidelock.treo;
 
 import com.google.common.base.Ascii;
 import dev.tidelock.automaton.Expressions;
+import dev.tidelock.model.ConnectorLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,11 @@ final class CelSource {
     /** Returns the expression, as one shared string however often it is built. */
     String check(String text, List<String> variables, ParserRuleContext place) {
         return accepted.computeIfAbsent(new Expression(text, variables), _ -> {
-            Budget.limit(accepted.size() + 1L, Budget.MAX_EXPRESSIONS, place, "different expressions in a connector");
+            Budget.limit(
+                    accepted.size() + 1L,
+                    ConnectorLimits.DIFFERENT_EXPRESSIONS,
+                    place,
+                    "different expressions in a connector");
             Optional<String> problem = Expressions.problem(text, variables);
             if (problem.isEmpty()) {
                 return text;

@@ -3,6 +3,7 @@ package dev.tidelock.treo;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.treo.syntax.TreoParser.ConditionalContext;
 import dev.tidelock.treo.syntax.TreoParser.GroupContext;
 import dev.tidelock.treo.syntax.TreoParser.InlineContext;

@@ -2,6 +2,7 @@ package dev.tidelock.treo;
 
 import com.google.common.base.Suppliers;
 import com.google.common.io.Resources;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.treo.syntax.TreoParser.NameContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,6 +3,7 @@ package dev.tidelock.treo;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Connector.Port;
+import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ final class Net {
     private final Map<ParserRuleContext, String> origins = new HashMap<>();
 
     void addChannel(Primitive primitive, Instance instance) {
-        Budget.limit(channels.size() + 1L, Budget.MAX_CHANNELS, instance.use, "channels in a connector");
+        Budget.limit(channels.size() + 1L, ConnectorLimits.CHANNELS, instance.use, "channels in a connector");
         List<Integer> inputs = new ArrayList<>();
         List<Integer> outputs = new ArrayList<>();
         for (Instance.Boundary end : instance.boundary) {
@@ -108,7 +109,7 @@ final class Net {
 
     private int index(Node node, Instance user) {
         if (node.index < 0) {
-            Budget.limit(names.size() + 1L, Budget.MAX_NODES, user.use, "nodes in a connector");
+            Budget.limit(names.size() + 1L, ConnectorLimits.NODES, user.use, "nodes in a connector");
             node.index = names.size();
             names.add(node.name);
         }

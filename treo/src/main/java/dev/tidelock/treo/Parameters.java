@@ -2,6 +2,7 @@ package dev.tidelock.treo;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.treo.syntax.TreoParser.ParameterContext;
 import dev.tidelock.treo.syntax.TreoParser.TypeContext;
 import java.util.List;

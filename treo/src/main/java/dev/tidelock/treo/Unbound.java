@@ -1,5 +1,6 @@
 package dev.tidelock.treo;
 
+import dev.tidelock.model.NearNames;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** A name with no value. Predicates and signatures catch it to find the order in which names get their values. */

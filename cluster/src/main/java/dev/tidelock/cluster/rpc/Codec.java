@@ -32,19 +32,11 @@ public final class Codec {
     private Codec() {}
 
     public static ByteString write(Object value) {
-        try {
-            return UnsafeByteOperations.unsafeWrap(MAPPER.writeValueAsBytes(value));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Json.write(MAPPER, value);
     }
 
     public static <T> T read(ByteString json, Class<T> type) {
-        try {
-            return MAPPER.readValue(json.newInput(), type);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Json.read(MAPPER, json, type);
     }
 
     /** Gzip, which also adds a checksum. */

@@ -11,8 +11,8 @@ import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.NearName;
 import dev.tidelock.server.security.Grants;
 import dev.tidelock.server.security.Pass;
 import java.util.Map;
@@ -66,7 +66,8 @@ public final class AdminApi implements AutoCloseable {
         return offThread(() -> {
             Method<?> method = methods.get(name);
             if (method == null) {
-                throw Failure.NOT_FOUND.because("there is no such method" + NearName.hint(name, methods().stream()));
+                throw Failure.NOT_FOUND.because(
+                        "there is no such method" + NearNames.suggest(name, methods().stream()));
             }
             return method.call(json, pass.grants());
         });

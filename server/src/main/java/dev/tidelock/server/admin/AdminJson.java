@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.NearName;
 import dev.tidelock.server.ports.JsonText;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
@@ -30,7 +30,7 @@ public final class AdminJson {
             return request;
         } catch (UnrecognizedPropertyException e) {
             throw Failure.BAD_REQUEST.because("there is no field '" + path(e) + "'"
-                    + NearName.hint(
+                    + NearNames.suggest(
                             e.getPropertyName(),
                             e.getKnownPropertyIds().stream().map(String::valueOf)));
         } catch (JsonMappingException e) {

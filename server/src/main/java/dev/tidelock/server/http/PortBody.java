@@ -5,9 +5,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.NearName;
 import dev.tidelock.server.ports.Batch;
 import dev.tidelock.server.ports.JsonText;
 import java.io.IOException;
@@ -29,7 +29,7 @@ final class PortBody {
             }
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 if (!allowed.contains(name)) {
-                    throw bad("there is no field '" + name + "' here" + NearName.hint(name, allowed.stream()));
+                    throw bad("there is no field '" + name + "' here" + NearNames.suggest(name, allowed.stream()));
                 }
                 // Some JSON libraries write null for an option that is not set.
                 if (parser.nextToken() == JsonToken.VALUE_NULL && !name.equals("value")) {

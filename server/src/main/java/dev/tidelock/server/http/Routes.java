@@ -2,10 +2,10 @@ package dev.tidelock.server.http;
 
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.AdminJson;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.NearName;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.Gatekeeper;
@@ -97,7 +97,7 @@ public final class Routes {
         Route route = routes.get(path);
         if (route == null) {
             throw Failure.NOT_FOUND.because(
-                    "there is nothing at '" + path + "'" + NearName.hint(path, routes.keySet().stream()));
+                    "there is nothing at '" + path + "'" + NearNames.suggest(path, routes.keySet().stream()));
         }
         if (!route.methods().contains(request.method())) {
             throw Failure.WRONG_METHOD.because(

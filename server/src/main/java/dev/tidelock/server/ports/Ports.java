@@ -7,8 +7,8 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.NearName;
 import dev.tidelock.server.metrics.Metrics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,12 +114,12 @@ public final class Ports {
         List<String> ports = directory.ports(client.connector());
         if (ports.isEmpty()) {
             return "no connector named '" + client.connector() + "' is deployed"
-                    + NearName.hint(
+                    + NearNames.suggest(
                             client.connector(),
                             directory.connectors().stream().filter(name -> client.maySee(name + "/" + client.port())));
         }
         return "the connector '" + client.connector() + "' has no port named '" + client.port() + "'"
-                + NearName.hint(
+                + NearNames.suggest(
                         client.port(), ports.stream().filter(port -> client.maySee(client.connector() + "/" + port)));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidelock.server.security;
 
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Wildcard;
 import java.util.List;
 
 /**
@@ -43,27 +44,6 @@ public record Grants(List<String> clients, List<String> put, List<String> take, 
     }
 
     private static boolean anyMatches(List<String> patterns, String name) {
-        return patterns.stream().anyMatch(pattern -> matches(pattern, name));
-    }
-
-    // Takes each literal piece at its first place, so that no name can make the match backtrack.
-    private static boolean matches(String pattern, String name) {
-        String[] pieces = pattern.split("\\*", -1);
-        if (pieces.length == 1) {
-            return pattern.equals(name);
-        }
-        if (!name.startsWith(pieces[0])) {
-            return false;
-        }
-        int position = pieces[0].length();
-        for (int i = 1; i < pieces.length - 1; i++) {
-            int found = name.indexOf(pieces[i], position);
-            if (found < 0) {
-                return false;
-            }
-            position = found + pieces[i].length();
-        }
-        String last = pieces[pieces.length - 1];
-        return name.length() - last.length() >= position && name.endsWith(last);
+        return patterns.stream().anyMatch(pattern -> new Wildcard(pattern).matches(name));
     }
 }
