@@ -71,4 +71,4 @@ above what can be outstanding.
 
 Left as they are: `verify` has its own CEL bridge and union-find on purpose; the client's error codes repeat the engine's, since it may not depend
 on it; and `bench` reads a placement rule's four keys itself. The other pairs that a search for repeats found in the Java product code are
-lists of fields and constructors. No file was split. A search for unused members found only public client methods and one in `cli`.
+lists of fields and constructors. No file was split. A search for unused members found only public client methods and one in `cli`, which is gone.

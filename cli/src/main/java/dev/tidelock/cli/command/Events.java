@@ -81,10 +81,6 @@ final class Events implements Callback, AutoCloseable {
         }
     }
 
-    boolean isEnding() {
-        return ending;
-    }
-
     /** Runs {@code submit} unless the session is ending, and returns whether it did. It must not wait for room. */
     synchronized boolean unlessEnding(Runnable submit) {
         if (!ending) {
