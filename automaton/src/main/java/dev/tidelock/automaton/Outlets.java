@@ -78,13 +78,18 @@ final class Outlets {
         }
     }
 
-    void served(int wire) {
-        servedSince[wire] = ages.latest();
+    /** An output whose item reached all its sinks needs no clock of its own, since theirs have moved on. */
+    void served(int wire, IntSet usedEnds) {
+        int[] sinks = outlook(wire).sinks();
+        boolean reachedAll = sinks.length > 0;
+        for (int sink : sinks) {
+            reachedAll &= usedEnds.contains(sink);
+        }
+        servedSince[wire] = reachedAll ? Long.MIN_VALUE : ages.latest();
         servedTurn[wire] = ages.nextTurn();
         int router = circuit.atomOf[wire];
         if (queues.queueOf(wire) == router) {
-            boolean ownClock = outlook(wire).sinks().length == 0;
-            queues.put(router, wire, ownClock ? servedSince[wire] : queues.since(wire), servedTurn[wire]);
+            queues.put(router, wire, sinks.length == 0 ? servedSince[wire] : queues.since(wire), servedTurn[wire]);
         }
     }
 

@@ -204,7 +204,7 @@ final class SearchAutomaton implements Automaton {
                 }
                 case ROUTER -> {
                     if (outlets != null) {
-                        outlets.served(candidate.mode[atom]);
+                        outlets.served(candidate.mode[atom], changed);
                     }
                 }
                 default -> {}

@@ -49,6 +49,23 @@ class FairnessTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 x=1 y=2"})
+    void aRouterServesAPortTwiceIfBothItsReadersAreOlder(String placement) {
+        Lockstep cluster = new Lockstep("(in, x, y) { xrouter(in, x, y) }", placement);
+        List<Service> readers = List.of(cluster.open("x", "p"), cluster.open("x", "q"), cluster.open("y"));
+        for (Service reader : readers) {
+            reader.take();
+            cluster.run(20);
+        }
+        Service in = cluster.open("in");
+        for (int item = 0; item < readers.size(); item++) {
+            in.put(Service.item(item));
+            cluster.run(50);
+            assertThat(readers.get(item).taken).containsExactly(Service.item(item));
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "a=1 b=2 c=3 m=0 out=0", "a=0 b=1 c=1 m=0 out=2"})
     void aScarceReaderIsSharedEvenlyWhateverTheWritersWindows(String placement) {
         Lockstep cluster = new Lockstep(MERGE, placement);
