@@ -38,6 +38,10 @@ final class ClientLane extends Lane {
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
+    /** Unsettled operations that are known here, and whether some of them wait behind one that is not. */
+    private int requests;
+
+    private boolean interrupted;
     private long keptBytes;
     private boolean overLimit;
 
@@ -68,6 +72,16 @@ final class ClientLane extends Lane {
         return requireNonNull(waiting.at(index).value);
     }
 
+    @Override
+    void refresh() {
+        super.refresh();
+        if (interrupted != (requests > waiting())) {
+            interrupted = !interrupted;
+            port.lanesInterrupted += interrupted ? 1 : -1;
+            port.changed();
+        }
+    }
+
     int waiting() {
         return (int) Math.max(0, gap - position());
     }
@@ -93,6 +107,7 @@ final class ClientLane extends Lane {
         } else if (known == null && value != null && !part.hasRoomToWait(value, seq == position())) {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
         } else {
+            requests += known == null ? 1 : 0;
             admit(session, known == null ? new Request(seq, fingerprint) : known, value, timeoutNanos);
         }
     }
@@ -110,6 +125,7 @@ final class ClientLane extends Lane {
     /** Notes an operation that a prepared round in the log holds. */
     void inherit(long seq, long fingerprint) {
         waiting.set(seq, new Request(seq, fingerprint));
+        requests++;
         inherited = seq + 1;
     }
 
@@ -267,6 +283,7 @@ final class ClientLane extends Lane {
 
     private void clear(Request request) {
         part.waitingBytes -= request.value == null ? 0 : request.value.size();
+        requests--;
         request.clear();
     }
 

@@ -22,6 +22,9 @@ final class PortEnd extends OwnEnd {
     /** Lanes that keep as many bytes as they may. */
     int lanesOverLimit;
 
+    /** Lanes in which a later operation shows that an earlier one is on its way. */
+    int lanesInterrupted;
+
     PortEnd(EndStore store, Region region, int index) {
         super(store, region, index);
         for (Ledger ledger : store.ledgers()) {
@@ -66,7 +69,7 @@ final class PortEnd extends OwnEnd {
     /** Just after a failover, clients have yet to repeat what they were waiting for. */
     @Override
     boolean isKnown() {
-        return !isOverLimit() && (lanes.isEmpty() || !region.part.isAwaitingRepeats());
+        return !isOverLimit() && lanesInterrupted == 0 && (lanes.isEmpty() || !region.part.isAwaitingRepeats());
     }
 
     @Override
