@@ -59,7 +59,8 @@ final class DeployCommand implements Callable<Integer> {
         preview.difference().forEach(line -> Output.note("  " + line));
         if (!consent.ask("Apply the change?")) {
             output.report(preview, () -> {});
-            throw Failure.refused(name + " was not changed. --yes applies the change without asking.");
+            Output.note(name + " was not changed. --yes applies the change without asking.");
+            return Failure.REFUSED;
         }
         return report(deploy(new Deploy(name, connector, rules, force, true)), "Changed " + name);
     }

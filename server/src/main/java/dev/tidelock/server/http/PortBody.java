@@ -23,7 +23,7 @@ final class PortBody {
     /** Reads a body that may have only the named fields. */
     PortBody(ByteString body, List<String> allowed) {
         byte[] bytes = body.toByteArray();
-        try (JsonParser parser = JsonText.FACTORY.createParser(bytes)) {
+        try (JsonParser parser = JsonText.BODY_FACTORY.createParser(bytes)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw bad("the body must be a JSON object");
             }

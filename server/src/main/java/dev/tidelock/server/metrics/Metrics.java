@@ -55,6 +55,7 @@ public final class Metrics {
 
     public Metrics(Supplier<List<Reading>> readings, BooleanSupplier ready) {
         registry.register(new ReadingCollector(readings));
+        List.of("shard", "memory", "reader").forEach(pauses::initLabelValues);
         gauge("ready", "1 if /readyz would answer 200.", () -> ready.getAsBoolean() ? 1 : 0);
         Runtime runtime = Runtime.getRuntime();
         gauge("heap_used_bytes", "Java heap in use, with garbage.", () -> runtime.totalMemory() - runtime.freeMemory());

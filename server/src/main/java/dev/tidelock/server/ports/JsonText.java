@@ -3,6 +3,7 @@ package dev.tidelock.server.ports;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,10 +12,17 @@ import org.jspecify.annotations.Nullable;
 /** Checks that bytes are one JSON value in UTF-8, without building anything from them. */
 public final class JsonText {
     /** Reads only UTF-8, so that offsets count bytes. Keys are the clients' own, and so are not interned. */
-    public static final JsonFactory FACTORY = JsonFactory.builder()
+    private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .build();
+
+    /** For a request's body, which is one level deeper than the value in it. */
+    public static final JsonFactory BODY_FACTORY = FACTORY.rebuild()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH + 1)
+                    .build())
             .build();
 
     private JsonText() {}

@@ -73,9 +73,10 @@ public record PortClient(
         if (name.isEmpty()) {
             throw Failure.BAD_REQUEST.because("the request names no " + what);
         }
-        if (name.length() > limit) {
+        int characters = name.codePointCount(0, name.length());
+        if (characters > limit) {
             throw Failure.BAD_REQUEST.because(
-                    "the " + what + " name has " + name.length() + " characters; the limit is " + limit);
+                    "the " + what + " name has " + characters + " characters; the limit is " + limit);
         }
         if (CharMatcher.javaIsoControl().matchesAnyOf(name)) {
             throw Failure.BAD_REQUEST.because("the " + what + " name has a control character");
