@@ -40,6 +40,9 @@ abstract class LiveEnd {
 
     boolean broken;
 
+    /** For a buffer's reading end: its items may come back to it within this shard. */
+    boolean onRing;
+
     @Nullable
     Chain owner;
 

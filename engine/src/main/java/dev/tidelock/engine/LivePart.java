@@ -60,6 +60,7 @@ final class LivePart {
             region.schedule();
         }
         joinBuffers();
+        Rings.mark(ends);
         store.prepared().forEach(share -> region(share.round().region()).voter.recover(share));
         for (Effect.Commit commit : store.commits()) {
             context.count(Counter.RECOVERED_COMMITS);
@@ -151,11 +152,15 @@ final class LivePart {
         return !resting.isEmpty() && resting.contains(region);
     }
 
-    /** Only a region that overdraws the budget rests, so one that spins cannot keep the others from their ports. */
-    void noteStep(Region region, boolean servesPort) {
+    /**
+     * Only a region that overdraws the budget rests, so one that spins cannot keep the others from their ports.
+     *
+     * @param advancesItem whether the step empties a place of a buffer on no ring; such steps run out, so they are free
+     */
+    void noteStep(Region region, boolean servesPort, boolean advancesItem) {
         if (servesPort) {
             noteActivity();
-        } else if (--idleSteps < 0) {
+        } else if (!advancesItem && --idleSteps < 0) {
             resting.add(region);
             rest.schedule();
         }

@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.automaton.Step;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,17 +40,19 @@ final class Planner {
             boolean crossesCut = false;
             boolean followsRound = false;
             boolean servesPort = false;
+            boolean advancesItem = false;
             for (int index = 0; index < step.uses() + step.reasons(); index++) {
                 LiveEnd end = end(view, index);
                 crossesCut |= !end.piece.isOwn();
                 followsRound |= end.isHeld() || end.isOverbooked();
                 if (index < step.uses()) {
                     servesPort |= end.kind().port() && end.first() != null;
+                    advancesItem |= end.kind() == End.Kind.POP && !end.onRing;
                     end.busy = true;
                     end.servedTicket = context.ticket();
                 }
             }
-            region.part.noteStep(region, servesPort);
+            region.part.noteStep(region, servesPort, advancesItem);
             if (crossesCut || followsRound) {
                 join(view, chooseRound(view), crossesCut);
             } else {
