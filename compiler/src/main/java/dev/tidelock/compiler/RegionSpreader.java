@@ -18,11 +18,14 @@ import java.util.stream.IntStream;
  * Places the regions that no rule touches. They gather into clusters along their buffers, the smallest buffers first,
  * because a split buffer passes only its capacity in each round trip. A cluster of a small connector goes to the
  * placed neighbour with which it shares most buffers, or else to the least loaded shard. The clusters of a large one
- * are bounded in size and dealt out.
+ * are bounded in size, as far as its small buffers allow, and dealt out.
  */
 final class RegionSpreader {
     /** In channels and ports. A connector under twice this stays together. */
     private static final long MIN_SHARE = 1_000;
+
+    /** Split across sites, a buffer with fewer places would pass under about 2,000 items a second. */
+    private static final int MIN_PLACES_TO_SPLIT = 64;
 
     private static final class Cluster {
         final Map<Integer, Long> neighbours = new HashMap<>();
@@ -109,7 +112,7 @@ final class RegionSpreader {
             int writer = root(chain.from());
             int reader = root(chain.to());
             long together = weights[writer] + weights[reader];
-            if (writer != reader && (together <= maxWeight || !chains.maySplit(chain))) {
+            if (writer != reader && (together <= maxWeight || !isWorthSplitting(chain))) {
                 weights[joined.join(writer, reader)] = together;
             }
         }
@@ -125,9 +128,8 @@ final class RegionSpreader {
             if (isFree(chain.from()) != isFree(chain.to())) {
                 boolean writerIsFree = isFree(chain.from());
                 Cluster cluster = cluster(writerIsFree ? chain.from() : chain.to());
-                boolean tied = !chains.maySplit(chain);
-                cluster.tiedToNeighbour |= tied;
-                long vote = tied ? ConnectorLimits.CHANNELS : 1;
+                cluster.tiedToNeighbour |= !isWorthSplitting(chain);
+                long vote = chains.maySplit(chain) ? 1 : ConnectorLimits.CHANNELS;
                 cluster.neighbours.merge(nodeShards[writerIsFree ? chain.to() : chain.from()], vote, Long::sum);
             }
         }
@@ -156,6 +158,10 @@ final class RegionSpreader {
             cluster.shard = lightest.shard();
             bins.add(new Bin(lightest.shard(), lightest.preference(), lightest.weight() + cluster.weight));
         }
+    }
+
+    private boolean isWorthSplitting(Chains.Chain chain) {
+        return chains.maySplit(chain) && chain.capacity() >= MIN_PLACES_TO_SPLIT;
     }
 
     private boolean isFree(int node) {

@@ -147,6 +147,17 @@ class PlacementTest {
     }
 
     @Test
+    void aLargeConnectorIsNotSplitAtSmallBuffers() {
+        Connector line = compile("""
+            t(s[0], s[4000]) {
+              for i = 1..4000 { filter<"true">(s[i-1], x[i]) fifo1(x[i], s[i]) }
+            }""");
+
+        assertThat(plan(line).parts()).hasSize(1);
+        assertThat(plan(line, at("s[0]", "b")).parts()).hasSize(1);
+    }
+
+    @Test
     void madeUpShardsSatisfyAnyRules() {
         List<PlacementRule> rules = List.of(new PlacementRule("out", "x", "site", false), spread("in[*]"));
 
