@@ -144,11 +144,10 @@ class FairnessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "in=0 m=1 n=1 out=1", "in=0 m=1 n=1 out=2"})
+    @ValueSource(strings = {"", "in=0 u=1 w=1 v=0 m=0 n=0 out=0", "in=0 u=1 w=1 v=0 m=0 n=0 out=2"})
     void dropsThatRelyOnAFullBufferDoNotKeepItsReaderOut(String placement) {
         Lockstep cluster = new Lockstep(
-                "(in, out) { variable(in, v) lossy(v, m) fifo1(m, n) sync(n, out) }",
-                placement.isEmpty() ? "" : placement + " v=0");
+                "(in, out) { sync(in, u) variable(u, w) sync(w, v) lossy(v, m) fifo1(m, n) sync(n, out) }", placement);
         cluster.open("in").put(Service.item(1));
         Service out = cluster.open("out");
         for (int take = 1; take <= 20; take++) {

@@ -48,9 +48,11 @@ class RecoveryTest {
         cluster.host(1).delayed = false;
         cluster.run(100);
         cluster.host(2).paused = false;
+        cluster.run(1000);
 
-        // The only reason to lose the item is that x has no take.
-        cluster.runUntil(2000, () -> in.completions() == 1);
+        // The only reason to lose an item is that x has no take.
+        in.put(Service.item(2));
+        cluster.runUntil(1000, () -> in.completions() == 2);
         assertThat(y.taken).isEmpty();
     }
 }
