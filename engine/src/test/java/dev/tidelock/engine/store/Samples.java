@@ -1,0 +1,136 @@
+package dev.tidelock.engine.store;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Json;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What the stored samples under {@code formats/} hold. A sample is never rewritten: when a format gets a new version,
+ * run this with the new version's folder as its argument.
+ */
+final class Samples {
+    static final Value ORDER = Value.json("{\"order\": \"é\"}");
+    static final Value BYTES = new Value(ByteString.copyFrom(new byte[] {0, -1, 7}), true);
+    static final int SHARD = 3;
+
+    private static final int IN = 0;
+    private static final int OUT = 1;
+    private static final int PUSH = 2;
+    private static final int POP = 3;
+    private static final int CELL = 4;
+
+    private Samples() {}
+
+    public static void main(String[] arguments) throws IOException {
+        Path folder = Files.createDirectories(Path.of(arguments[0]));
+        RecordWriter record = new RecordWriter();
+        effects().forEach(record::write);
+        Files.write(folder.resolve("record"), record.finish().toByteArray());
+        try (OutputStream out = Files.newOutputStream(folder.resolve("snapshot"))) {
+            store().writeTo(out);
+        }
+    }
+
+    static Store store() {
+        Store store = new Store(SHARD);
+        effects().forEach(store::apply);
+        return store;
+    }
+
+    /** A history with every effect. It leaves outcomes, items, a share in doubt and a kept commit behind. */
+    static List<Effect> effects() {
+        RoundId resolved = new RoundId(0, 5, 2, 9);
+        RoundId inDoubt = new RoundId(0, 5, 2, 10);
+        RoundId settled = new RoundId(0, SHARD, 4, 1);
+        return List.of(
+                new Effect.ReserveSteps(1 << 20),
+                install(1),
+                new Effect.Remove(),
+                install(2),
+                new Effect.Select(2),
+                new Effect.AddClient(IN, 0, "crane", 40),
+                new Effect.AddClient(OUT, 0, "customs", 0),
+                new Effect.AddClient(OUT, 1, "passer-by", 0),
+                new Effect.ForgetClient(OUT, 1),
+                new Effect.Use(IN, 0, 100, ORDER.fingerprint(), null, null),
+                new Effect.Use(OUT, 0, 100, 0, ORDER, null),
+                new Effect.Use(PUSH, 0, 100, 0, ORDER, null),
+                new Effect.Use(IN, 0, 0, BYTES.fingerprint(), null, "timeout"),
+                new Effect.Use(CELL, 0, 102, 0, BYTES, null),
+                new Effect.Done(IN, 0, 41),
+                new Effect.Delivered(PUSH, 1),
+                new Effect.Restart(POP, -1),
+                new Effect.Append(POP, BYTES),
+                new Effect.Prepare(
+                        resolved,
+                        List.of(5, 4, SHARD),
+                        List.of(new Effect.Held(0, 1, false, new Effect.Use(PUSH, 0, 7, 0, Value.NULL, null)))),
+                new Effect.Resolve(resolved, Integer.MAX_VALUE),
+                new Effect.Prepare(
+                        inDoubt,
+                        List.of(5, SHARD),
+                        List.of(
+                                new Effect.Held(
+                                        0, 43, false, new Effect.Use(IN, 0, 9, ORDER.fingerprint(), null, null)),
+                                new Effect.Held(1, 0, true, new Effect.Use(OUT, 0, 11, 0, null, null)))),
+                new Effect.Mark(new RoundId(0, 6, 1, 77)),
+                new Effect.Commit(settled, 1, List.of(List.of(SHARD, 4))),
+                new Effect.Settle(settled),
+                new Effect.Commit(settled.sibling(2), 12, List.of(List.of(SHARD, 4), List.of(SHARD, 4, 6))),
+                new Effect.Orphan(End.Kind.TAKE, "retired", 0, ByteString.EMPTY),
+                new Effect.Enter(Stage.FROZEN));
+    }
+
+    /** A part with every kind of end, channel, term and guard. It is stored, but never run. */
+    private static Effect.Install install(long deployment) {
+        Term sum = new Term.Cel("a + b", List.of("a", "b"), List.of(new Term.Input(0), new Term.Memory(0)));
+        Rule rule = new Rule(
+                List.of(0),
+                List.of(new Rule.Assignment(0, new Term.Constant(ORDER))),
+                List.of(new Guard.Not(List.of(new Guard.Equal(new Term.Memory(0), new Term.Empty())))),
+                List.of(new Rule.Assignment(0, sum)));
+        List<Fragment.Atom> atoms = Stream.of(
+                        new Primitive.Sync(),
+                        new Primitive.SyncDrain(),
+                        new Primitive.AsyncDrain(),
+                        new Primitive.SyncSpout(),
+                        new Primitive.Lossy(),
+                        new Primitive.Filter("value > 1"),
+                        new Primitive.Transformer("value * 2"),
+                        new Primitive.Router(),
+                        new Primitive.PriorityMerger(),
+                        new Primitive.Rules(List.of(new Primitive.Cell("sum", Value.json("0"))), List.of(rule)))
+                .map(primitive -> new Fragment.Atom(primitive, List.of(0), List.of(1), List.of(CELL)))
+                .toList();
+        List<End> ends = List.of(
+                new End(End.Kind.PUT, "in", 0, false, null),
+                new End(End.Kind.TAKE, "out", 1, true, null),
+                new End(End.Kind.PUSH, "out->far", 1, false, null),
+                new End(End.Kind.POP, "far->in", 0, false, null),
+                new End(End.Kind.CELL, "sum", End.NO_NODE, false, Value.json("0")));
+        Part part = new Part(
+                "sample",
+                deployment,
+                SHARD,
+                List.of(new Fragment(0, SHARD, 1, List.of("in", "out"), atoms, ends, List.of(new Cut(0, 1, true, 4)))),
+                List.of(
+                        new Buffer("out->far", 8, List.of(), SHARD, 4),
+                        new Buffer("far->in", 1, List.of(Value.NULL), 4, SHARD)));
+        return new Effect.Install(part, Json.write(part));
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tidelock.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every release must read what every earlier one stored. */
+class StoredFormatsTest {
+    static IntStream versions() {
+        return IntStream.rangeClosed(1, Format.VERSION);
+    }
+
+    @ParameterizedTest
+    @MethodSource("versions")
+    void aStoredRecordHasItsEffects(int version) throws IOException {
+        List<Effect> read = new ArrayList<>();
+        RecordReader.read(sample(version, "record"), read::add);
+        assertThat(meanings(read)).isEqualTo(meanings(Samples.effects()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("versions")
+    void aStoredSnapshotHasItsState(int version) throws IOException {
+        Store store = Store.readFrom(sample(version, "snapshot").newInput());
+        assertThat(store.shard()).isEqualTo(Samples.SHARD);
+        assertThat(store.stepLimit()).isEqualTo(1 << 20);
+        assertThat(store.parts()).hasSize(1);
+
+        PartStore part = store.part(2);
+        assertThat(part.ends().get(0).ledger(0).done()).isEqualTo(41);
+        assertThat(part.ends().get(1).ledger(0).outcome(1).value()).isEqualTo(Samples.ORDER);
+        assertThat(part.ends().get(3).items().at(-1)).isEqualTo(Samples.BYTES);
+        assertThat(contents(part)).isEqualTo(contents(Samples.store().part(2)));
+    }
+
+    @Test
+    void theSampleHasEveryEffect() {
+        assertThat(Samples.effects().stream().<Class<?>>map(Effect::getClass))
+                .contains(Effect.class.getPermittedSubclasses());
+    }
+
+    @Test
+    void aRecordFromALaterReleaseIsRefused() {
+        ByteString later = ByteString.copyFrom(new byte[] {(byte) (2 * (Format.VERSION + 1))});
+        assertThatThrownBy(() -> RecordReader.read(later, _ -> {}))
+                .hasMessageContaining("format " + (Format.VERSION + 1));
+    }
+
+    private static List<Object> contents(PartStore part) {
+        List<Effect> effects = new ArrayList<>();
+        part.describe(effects::add);
+        return meanings(effects);
+    }
+
+    /** A part's JSON may be written otherwise, as long as it is read as the same part. */
+    private static List<Object> meanings(List<Effect> effects) {
+        return effects.stream()
+                .<Object>map(effect -> effect instanceof Effect.Install install ? install.part() : effect)
+                .toList();
+    }
+
+    private static ByteString sample(int version, String name) throws IOException {
+        return ByteString.copyFrom(Files.readAllBytes(Path.of("src/test/resources/formats", "" + version, name)));
+    }
+}
