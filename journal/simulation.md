@@ -1,0 +1,52 @@
+# Testing the protocol: a model and a simulator
+
+## The problem
+
+Faults in phase 2 need several rare things at once, and real processes give a few failovers a minute. The first simulator
+crashed leaders at random times and checked only the clients' history. Its last 3,000 seeds found nothing more in the engine, and
+commits hardly ever arrived out of order.
+
+## Choices
+
+**Crash at moments, not at times.** Most of the time nothing is in flight. Moments are read from outside the engine, from its
+frames and records, so it has no hooks. Hooks would also name points inside a turn, but a turn is atomic to everyone else.
+
+**Audit the logs as they commit.** Of the 12 planted bugs that 6,000 seeds caught, going by one failing seed of each, the audit objected in 8, the
+engine's own checks in 2, the progress check in 1 and the history checker in 1.
+
+**Clients that trickle.** With bursts, 2,000 seeds had no commit out of order, since a burst is one round. With half the clients
+sending one operation at a time, and stalled logs, 12,000 seeds had 23.
+
+**Several small settings of one model.** Each has at most 2.7 million states, so all six, and 29 runs with something taken out,
+take 51 s on two cores. A rule is taken out only in a setting that passes with it. `ONE_CHAIN` first passed without the rule:
+at a source the position check covers for it, and only a sink without positions needs it.
+
+## What they found
+
+| Found by | Fault | Where |
+|---|---|---|
+| 2 of 3,000 seeds | A cell's content can go to dead-letter, and the search had no such move. | the history checker |
+| 1 of 12,000 seeds | A second acknowledgement of an abort released its holds again. The end was never certain after that, and looked free while held. | `Decider`, c63bbe2 |
+| 1 of 12,000 seeds | A deposed writing half was granted credit for its successor's items, and threw. | `BufferHalf`, c63bbe2 |
+| 3 of 50,000 seeds | Drops that relied on a full buffer followed each other with no break, so its reader never ran. | `BufferEnd`, fd45694 |
+| a scripted ring | Claims for an end that none could help made a new request wait 460 ms. | `Claims`, fd45694 |
+| `gate.pml` | A copy can forget its vote for a server that is leaving. Not fixed. | `Census` |
+
+After those fixes, 100,000 seeds passed at 672f3f1: 48 million steps, 2.4 million rounds and 45,176 redeploys, in 3 min 38 s on 7
+cores. The history checker left 114 of them undecided.
+
+Two planted bugs are hard to catch. A source that trusts the offered item failed 1 seed of 6,000, and releasing holds twice none
+of those 6,000, so the script runs 20,000.
+
+## The gap in the gate
+
+The gate is safe because a restarted copy asks every server that might hold its vote. While members change, it may not.
+
+1. A newcomer gets the vote of an old member, who loses its disk and asks only the old members. The library's pre-vote closes
+   this, since it ignores a candidate that is not in the voter's own log. Without that rule the model fails.
+2. The leaver gets the newcomer's vote. The newcomer loses its disk, and `admitsNewcomer` lets it in without the leaver.
+3. The same, but the newest log has the final members, not yet committed, so the leaver is not among those to ask.
+
+With the newcomer's shortcut dropped during a change, the model found 3. Keeping the leaver from standing closes both,
+and the model passes with that as an assumption. It is not built, because a leaver with the longest log could then leave nobody
+electable, and the model does not check that.
