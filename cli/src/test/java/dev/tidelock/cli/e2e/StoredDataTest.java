@@ -42,8 +42,9 @@ class StoredDataTest {
         assertThat(cli.ok("take", "queue/out", "--client", "depot", "--seq", 1).lines())
                 .containsExactly("{\"order\": 1}");
         cli.ok("put", "queue/in", "\"in the snapshot\"", "--client", "shop", "--seq", 2);
-        cli.run("put", "queue/in", "\"another\"", "--client", "shop", "--seq", 3)
-                .exits(1);
+        assertThat(cli.run("put", "queue/in", "\"another\"", "--client", "shop", "--seq", 3)
+                        .err())
+                .contains("another value");
         cli.ok("put", "queue/in", "\"new\"", "--client", "shop", "--seq", 4);
         assertThat(cli.ok("take", "queue/out", "--count", 3).lines())
                 .containsExactly("\"in the snapshot\"", "\"in the log\"", "\"new\"");
