@@ -15,6 +15,7 @@ import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Regrouping;
+import dev.tidelock.cluster.shard.Rehearsals;
 import dev.tidelock.cluster.shard.Steward;
 import dev.tidelock.cluster.shard.Tally;
 import dev.tidelock.cluster.shard.Taps;
@@ -72,12 +73,14 @@ final class RunningMember implements Member {
         Tally tally = new Tally();
         copies = new Copies(transport, replication, view, leaders, tally, controller);
         gauges = new Gauges(copies, tally);
-        steward = new Steward(config, transport, folder, view, copies, leaders, gauges);
+        Rehearsals rehearsals = new Rehearsals(copies, calls);
+        steward = new Steward(config, transport, folder, view, copies, leaders, rehearsals, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         directory = new CatalogDirectory(view, leaders, follower);
         admin = new AdminDesk(view, follower, calls, leaders, leaderCalls);
 
         controller.serve();
+        rehearsals.serve();
         admin.serve(copies);
         new Orders(copies).serve(calls);
         new Queries(copies).serve(calls);

@@ -94,6 +94,12 @@ public final class Copy {
         return broken;
     }
 
+    void rehearse() {
+        if (machine instanceof ShardMachine data) {
+            data.rehearse();
+        }
+    }
+
     CopyReport report() {
         if (!started()) {
             return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, "its log to be read");

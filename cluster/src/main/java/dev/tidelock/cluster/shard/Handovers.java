@@ -34,12 +34,14 @@ final class Handovers {
 
     private final String self;
     private final Copies copies;
+    private final Rehearsals rehearsals;
     private final Duration returnAfter;
     private final Map<Integer, Return> returns = new HashMap<>();
 
-    Handovers(String self, Copies copies, Duration returnAfter) {
+    Handovers(String self, Copies copies, Rehearsals rehearsals, Duration returnAfter) {
         this.self = self;
         this.copies = copies;
+        this.rehearsals = rehearsals;
         this.returnAfter = returnAfter;
     }
 
@@ -86,7 +88,9 @@ final class Handovers {
                 state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);
                 state.calm = Deadline.after(FLAP_WINDOW);
             }
-            state.transfer = copy.group().transferLeadership(preferred);
+            state.transfer = rehearsals
+                    .ask(preferred, copy)
+                    .thenComposeAsync(_ -> copy.group().transferLeadership(preferred));
         }
     }
 

@@ -66,7 +66,7 @@ final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public void apply(ByteBuffer record) {
+    public synchronized void apply(ByteBuffer record) {
         byte kind = record.get();
         switch (kind) {
             case ENGINE_RECORD ->
@@ -82,7 +82,7 @@ final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public Snapshot snapshot() {
+    public synchronized Snapshot snapshot() {
         Map<String, Long> captured = Map.copyOf(fences);
         ShardState.Snapshot snapshot = state.snapshot();
         return output -> {
@@ -98,7 +98,7 @@ final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public void restore(InputStream snapshot) throws IOException {
+    public synchronized void restore(InputStream snapshot) throws IOException {
         DataInputStream header = new DataInputStream(snapshot);
         int format = header.readInt();
         if (format != SNAPSHOT_FORMAT) {
@@ -112,8 +112,17 @@ final class ShardMachine implements StateMachine {
         state = ShardState.restore(snapshot);
     }
 
+    /** Runs a turn of an engine on a copy of the state, and throws both away. Any thread. */
+    void rehearse() {
+        Engine engine;
+        synchronized (this) {
+            engine = state.lead(1, EngineHost.nowNanos());
+        }
+        var _ = engine.turn(EngineHost.nowNanos());
+    }
+
     @Override
-    public void becameLeader(long term) {
+    public synchronized void becameLeader(long term) {
         leading.began(term, state.lead(term, EngineHost.nowNanos()), fences);
     }
 

@@ -57,6 +57,7 @@ public final class Steward implements AutoCloseable {
             CatalogView view,
             Copies copies,
             Leaders leaders,
+            Rehearsals rehearsals,
             Gauges gauges) {
         this.self = config.self().id();
         this.transport = transport;
@@ -65,7 +66,7 @@ public final class Steward implements AutoCloseable {
         this.copies = copies;
         this.leaders = leaders;
         this.gauges = gauges;
-        handovers = new Handovers(self, copies, config.timing().returnAfter());
+        handovers = new Handovers(self, copies, rehearsals, config.timing().returnAfter());
         fitness = new Fitness(folder);
         savedVersion = view.get().version();
     }
