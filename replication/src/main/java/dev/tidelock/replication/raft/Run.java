@@ -153,11 +153,12 @@ final class Run {
 
     /**
      * A leader resigns when it stops hearing replies. The library goes by when the requests were sent, and so resigns
-     * whenever load makes replies late.
+     * whenever load makes replies late. With the last chance, it resigns about when a successor can have been elected:
+     * its clients look elsewhere only then.
      */
     private long watchLeadership() {
         long patienceNanos = elections.patienceNanos();
-        long leftNanos = patienceNanos * 6 / 5 - progress.majoritySilentNanos(wire.self(), node.members());
+        long leftNanos = patienceNanos * 4 / 5 - progress.majoritySilentNanos(wire.self(), node.members());
         if (store.logAdapter.stalledNanos() > STALLED_DISK_TIMEOUTS * patienceNanos) {
             node.follow(node.term(), "its disk has stalled");
         } else if (leftNanos <= 0 && lastChanceGiven) {
