@@ -94,9 +94,9 @@ public final class Copy {
         return broken;
     }
 
-    void rehearse() {
+    void warmUp() {
         if (machine instanceof ShardMachine data) {
-            data.rehearse();
+            data.warmUp();
         }
     }
 

@@ -34,14 +34,14 @@ final class Handovers {
 
     private final String self;
     private final Copies copies;
-    private final Rehearsals rehearsals;
+    private final WarmUps warmUps;
     private final Duration returnAfter;
     private final Map<Integer, Return> returns = new HashMap<>();
 
-    Handovers(String self, Copies copies, Rehearsals rehearsals, Duration returnAfter) {
+    Handovers(String self, Copies copies, WarmUps warmUps, Duration returnAfter) {
         this.self = self;
         this.copies = copies;
-        this.rehearsals = rehearsals;
+        this.warmUps = warmUps;
         this.returnAfter = returnAfter;
     }
 
@@ -88,8 +88,7 @@ final class Handovers {
                 state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);
                 state.calm = Deadline.after(FLAP_WINDOW);
             }
-            state.transfer = rehearsals
-                    .ask(preferred, copy)
+            state.transfer = warmUps.ask(preferred, copy)
                     .thenComposeAsync(_ -> copy.group().transferLeadership(preferred));
         }
     }

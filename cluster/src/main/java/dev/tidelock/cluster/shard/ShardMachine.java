@@ -113,7 +113,7 @@ final class ShardMachine implements StateMachine {
     }
 
     /** Runs a turn of an engine on a copy of the state, and throws both away. Any thread. */
-    void rehearse() {
+    void warmUp() {
         Engine engine;
         synchronized (this) {
             engine = state.lead(1, EngineHost.nowNanos());

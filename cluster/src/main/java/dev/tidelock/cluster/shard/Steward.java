@@ -57,7 +57,7 @@ public final class Steward implements AutoCloseable {
             CatalogView view,
             Copies copies,
             Leaders leaders,
-            Rehearsals rehearsals,
+            WarmUps warmUps,
             Gauges gauges) {
         this.self = config.self().id();
         this.transport = transport;
@@ -66,7 +66,7 @@ public final class Steward implements AutoCloseable {
         this.copies = copies;
         this.leaders = leaders;
         this.gauges = gauges;
-        handovers = new Handovers(self, copies, rehearsals, config.timing().returnAfter());
+        handovers = new Handovers(self, copies, warmUps, config.timing().returnAfter());
         fitness = new Fitness(folder);
         savedVersion = view.get().version();
     }

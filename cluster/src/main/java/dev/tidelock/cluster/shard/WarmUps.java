@@ -11,24 +11,24 @@ import java.util.concurrent.CompletableFuture;
  * Prepares a copy for a planned handover, while the old leader still serves. A server that has just started may have
  * its whole log to replay, and has neither loaded the engine's code nor compiled an expression.
  */
-public final class Rehearsals {
+public final class WarmUps {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL_EVERY = Duration.ofMillis(20);
 
     private record Request(int shard, long appliedIndex) {}
 
-    private static final Method<Request, Boolean> REHEARSE = new Method<>("rehearse", Request.class, Boolean.class);
+    private static final Method<Request, Boolean> WARM_UP = new Method<>("warm-up", Request.class, Boolean.class);
 
     private final Copies copies;
     private final Calls calls;
 
-    public Rehearsals(Copies copies, Calls calls) {
+    public WarmUps(Copies copies, Calls calls) {
         this.copies = copies;
         this.calls = calls;
     }
 
     public void serve() {
-        calls.serve(REHEARSE, request -> {
+        calls.serve(WARM_UP, request -> {
             Copy copy = copies.get(request.shard());
             Deadline deadline = Deadline.after(PATIENCE);
             while (copy == null || copy.group().status().appliedIndex() < request.appliedIndex()) {
@@ -37,14 +37,14 @@ public final class Rehearsals {
                 }
                 Waiting.sleep(POLL_EVERY);
             }
-            copy.rehearse();
+            copy.warmUp();
             return true;
         });
     }
 
-    /** Completes when the server's copy has applied all that this one has now, and has rehearsed. */
+    /** Completes when the server's copy has applied all that this one has now, and has warmed up. */
     CompletableFuture<Boolean> ask(String server, Copy own) {
         return calls.start(
-                server, REHEARSE, new Request(own.shard(), own.group().status().appliedIndex()), PATIENCE);
+                server, WARM_UP, new Request(own.shard(), own.group().status().appliedIndex()), PATIENCE);
     }
 }
