@@ -32,11 +32,11 @@ at a source the position check covers for it, and only a sink without positions 
 | a scripted ring | Claims for an end that none could help made a new request wait 460 ms. | `Claims`, fd45694 |
 | `gate.pml` | A copy can forget its vote for a server that is leaving. Not fixed. | `Census` |
 
-After those fixes, 100,000 seeds passed at 672f3f1: 48 million steps, 2.4 million rounds and 45,176 redeploys, in 3 min 38 s on 7
-cores. The history checker left 114 of them undecided.
+After those fixes, 100,000 seeds passed at 672f3f1, and again at 14a85e0: 48 million steps, 2.4 million rounds and 45,161
+redeploys, in 2 min 16 s. The history checker left 114 of them undecided.
 
 Two planted bugs are hard to catch. A source that trusts the offered item failed 1 seed of 6,000, and releasing holds twice none
-of those 6,000, so the script runs 20,000.
+of those 6,000, and 2 of 20,000, which is how many the script runs.
 
 ## The gap in the gate
 
