@@ -9,7 +9,7 @@ a frozen peer before each election.
 - Heartbeats go every 100 ms, and a follower campaigns 500 ms after the last, or at once if the leader's connection
   closes. A copy that still hears the leader refuses the pre-vote, so one bad link unseats nobody.
 - There is no random wait. Of two copies that grant each other a pre-vote, the one with the greater id gives way.
-- A leader resigns after 800 ms without replies from a majority, or when a write to its disk has taken 3 s.
+- A leader resigns after 600 ms (800 ms before 2bcbde9) without replies from a majority, or when a write to its disk has taken 3 s.
 - A candidate waits twice as long with each term that elects nobody, because an election takes three fsyncs in a row.
 - A failed handover ends the term. The library would resume it, with a hole where it had refused records.
 
