@@ -48,5 +48,11 @@ The gate is safe because a restarted copy asks every server that might hold its 
 3. The same, but the newest log has the final members, not yet committed, so the leaver is not among those to ask.
 
 With the newcomer's shortcut dropped during a change, the model found 3. Keeping the leaver from standing closes both,
-and the model passes with that as an assumption. It is not built, because a leaver with the longest log could then leave nobody
-electable, and the model does not check that.
+and the model passed with that as an assumption. It was not built, because a leaver with the longest log could then leave nobody
+electable after a single crash.
+
+What was built asks more instead. The shortcut ends when the change begins, which closes 2. The leaver is asked until a
+majority of the new members, counting the asker's own disk, have logged the final entry, which closes 3: neither of two such
+logs can vote for the leaver, and a disk that holds the entry also holds the term of any vote cast before it. Asking until the
+entry is known to be committed would be simpler, but nobody knows that after a total power loss, and every group that had ever
+changed would wait for a server long gone. `replace` now holds with no assumption, and fails without either rule.

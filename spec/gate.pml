@@ -21,13 +21,8 @@
 #define NEWEST_MEMBERS     7  /* the members to ask are those of the best log heard of */
 #define NEWCOMERS_ONLY     8  /* only a copy that is no member yet may do with a leader and a majority */
 #define KNOWN_CANDIDATE    9  /* the library's pre-vote: a newcomer stands only once a quorum has logged its joining */
-
-/*
- * An assumption, which the code does not enforce: the server that is leaving does not stand for election once it has
- * logged the change. It holds when that server is dead. If it is alive, as in a drain, a copy can vote for it, lose its
- * disk, and be let through the gate without asking it.
- */
-#define QUIET_LEAVER      10
+#define NOT_WHILE_JOINT   10  /* and only before the change has begun */
+#define ASK_LEAVER        11  /* the server that has left is asked until most members have logged the final entry */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
@@ -67,6 +62,7 @@ bit isOpen[SERVERS];
 byte floorOf[SERVERS];
 byte pass[SERVERS];         /* 0 unless it is asking */
 byte answered[SERVERS];
+byte finalHeard[SERVERS];   /* in this pass, how many of the new members have the final entry, up to 2 */
 byte newestHeard[SERVERS];  /* in this pass, its own log included */
 byte floorHeard[SERVERS];   /* in both passes, from others */
 byte termHeard[SERVERS];
@@ -106,11 +102,14 @@ inline truncate(server, newLength) {
     entry(server, 2) = (length[server] >= 2 -> entry(server, 2) : 0)
 }
 
+#define hasFinal(server) (REPLACING && server != 2 && length[server] == 2)
+
 inline beginPass(server, number) {
     pass[server] = number;
     answered[server] = (number == 0 -> 0 : bitOf(server));
     newestHeard[server] = (number == 0 -> 0 : positionOf(server));
     leaderHeard[server] = 0;
+    finalHeard[server] = (number != 0 && hasFinal(server));
     floorHeard[server] = (number == 2 -> floorHeard[server] : 0);
     termHeard[server] = (number == 0 -> 0 : larger(term[server], (number == 2 -> termHeard[server] : 0)))
 }
@@ -149,13 +148,13 @@ inline restartFromOldDisk(keptLength, oldTerm) {
 #define heardFrom(set) (((set) & ~answered[self]) == 0)
 #define admitsNewcomer ( \
     (!(established(knownLength) & bitOf(self)) || !has(NEWCOMERS_ONLY)) && \
-    (current(knownLength) == established(knownLength) || heardFrom(current(knownLength))) && \
+    (current(knownLength) == established(knownLength) || (!has(NOT_WHILE_JOINT) && heardFrom(current(knownLength)))) && \
     count(answered[self] & established(knownLength)) >= 2 && leaderHeard[self])
-#define passIsOver (heardFrom(members(knownLength)) || admitsNewcomer || (!has(ALL_ANSWERS) && count(answered[self]) >= 2))
+#define leaverIsAccountedFor (!REPLACING || knownLength < 2 || finalHeard[self] == 2 || heardFrom(OLD) || !has(ASK_LEAVER))
+#define passIsOver ((heardFrom(members(knownLength)) && leaverIsAccountedFor) || admitsNewcomer || (!has(ALL_ANSWERS) && count(answered[self]) >= 2))
 #define mayElect(voter, candidate) (isOpen[voter] && (positionOf(candidate) >= floorOf[voter] || !has(FLOOR)))
 #define isKnownMember ((members(length[self]) & bitOf(self)) && \
-    (self < 3 || isQuorum(knewNewcomer, length[self]) || !has(KNOWN_CANDIDATE)) && \
-    (self != 2 || !REPLACING || length[self] == 0 || !has(QUIET_LEAVER)))
+    (self < 3 || isQuorum(knewNewcomer, length[self]) || !has(KNOWN_CANDIDATE)))
 #define holdersOfLast (supporters[self] | (lastIsUnsynced[self] -> 0 : bitOf(self)))
 
 proctype Server(byte self) {
@@ -237,6 +236,7 @@ end:
         i = (i == 0 -> 0 : 4 * entry(peer, i) + i);
         answered[self] = answered[self] | bitOf(peer);
         newestHeard[self] = larger(newestHeard[self], i);
+        finalHeard[self] = finalHeard[self] + (finalHeard[self] < 2 && hasFinal(peer));
         floorHeard[self] = larger(floorHeard[self], i);
         leaderHeard[self] = REPLACING + !has(NEWCOMERS_ONLY) > 0 &&
             ((leaderHeard[self] && term[peer] <= termHeard[self]) || (role[peer] == LEADER && term[peer] >= termHeard[self]));

@@ -1,6 +1,7 @@
 package dev.tidelock.replication.raft;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,7 @@ final class Census {
     SortedSet<String> toAsk() {
         var servers = new TreeSet<>(expected);
         if (!forced) {
-            servers.addAll(newest().members().all());
+            servers.addAll(possibleCandidates());
         }
         servers.remove(self);
         return servers;
@@ -62,19 +63,37 @@ final class Census {
             // A group of one can grow without telling anyone who is named in this log.
             return silent(expected);
         }
-        return admitsNewcomer(members) ? List.of() : silent(members.all());
+        return admitsNewcomer(members) ? List.of() : silent(possibleCandidates());
+    }
+
+    /**
+     * Everyone who may hold a vote that this copy has forgotten. A server that has left can still win an election
+     * until most of the members have logged its leaving, so until then it is asked too.
+     */
+    private SortedSet<String> possibleCandidates() {
+        Members members = newest().members();
+        List<Members> logged = members.current().stream()
+                .map(answers::get)
+                .filter(answer -> answer != null && !answer.position().equals(Position.EMPTY))
+                .map(Answer::members)
+                .toList();
+        var servers = new TreeSet<>(members.all());
+        if (2 * Collections.frequency(logged, members) <= members.current().size()) {
+            logged.forEach(older -> servers.addAll(older.all()));
+        }
+        return servers;
     }
 
     /**
      * A copy that replaces a dead one cannot wait for it, and need not. If the present leader and a majority say that
      * it has not become a member, nothing was ever decided without such a majority, whatever it has forgotten.
+     * Once the change has begun it may have voted, and needs everyone.
      */
     private boolean admitsNewcomer(Members members) {
-        boolean changing = !members.outgoing().isEmpty();
-        List<String> established = changing ? members.outgoing() : members.current();
-        return !established.contains(self)
+        List<String> established = members.current();
+        return members.outgoing().isEmpty()
+                && !established.contains(self)
                 && 2 * silent(established).size() < established.size()
-                && (!changing || silent(members.current()).isEmpty())
                 && answers.values().stream().anyMatch(answer -> answer.leads() && answer.term() == highestTerm());
     }
 

@@ -38,7 +38,20 @@ class CensusTest {
         var census = new Census("b", follower(1, 5, "abc"), ids("abc"), false);
         census.record("a", follower(1, 9, "abd"));
         assertThat(census.toAsk()).contains("d");
-        assertThat(census.missing()).containsExactly("d");
+        assertThat(census.missing()).containsExactly("c", "d");
+        census.record("d", follower(1, 9, "abd"));
+        assertThat(census.missing()).isEmpty();
+    }
+
+    @Test
+    void aServerThatHasLeftIsAskedUntilMostMembersHaveLoggedThat() {
+        var census = new Census("d", empty("abd"), ids("abd"), false);
+        census.record("a", leader(2, "abd", ""));
+        census.record("b", new Answer(2, new Position(2, 99), false, new Members(ids("abd"), ids("abc"))));
+        assertThat(census.toAsk()).contains("c");
+        assertThat(census.missing()).containsExactly("c");
+        census.record("b", new Answer(2, new Position(2, 100), false, Members.of(ids("abd"))));
+        assertThat(census.missing()).isEmpty();
     }
 
     @Test
@@ -60,13 +73,15 @@ class CensusTest {
     }
 
     @Test
-    void aNewcomerHalfwayInAlsoNeedsAllTheNewMembers() {
+    void aNewcomerHalfwayInNeedsEveryone() {
         var census = new Census("d", empty("abc"), ids("abc"), false);
         census.record("a", leader(2, "acd", "abc"));
         census.record("b", follower(2, 7, "abc"));
         assertThat(census.missing()).containsExactly("c");
         census.record("a", leader(2, "abd", "abc"));
-        assertThat(census.missing()).isEmpty();
+        assertThat(census.missing())
+                .as("it may have voted for the server that is leaving")
+                .containsExactly("c");
     }
 
     @Test
