@@ -74,7 +74,7 @@ async def operating(p: Probe) -> None:
     first = (await p.exits(0, *put, '{"a": "é"}', *named)).fields
     p.expect("a repeat", (await p.exits(0, *put, '{"a": "é"}', *named)).fields, first)
     p.answers("the same put over HTTP", await p.put(1, {"a": "e"}), 422)
-    await p.exits(1, *put, "2", *named)
+    await p.exits(2, *put, "2", *named)
     await p.exits(3, *put, "2", "--client", "w", "--seq", "5", "--timeout", "200ms", "--json")
     p.expect("the item", (await p.exits(0, *take, "--json")).fields.get("value"), {"a": "é"})
     await p.exits(1, *take, "--timeout", "200ms", "--json")
