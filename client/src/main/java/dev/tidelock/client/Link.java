@@ -44,6 +44,8 @@ final class Link {
     private static final int BRIEF_TICKS = Loop.ticks(50);
     private static final int PING_TICKS = Loop.ticks(200);
     private static final int SUSPECT_TICKS = Loop.ticks(400);
+    /** A machine that lost power closed nothing. Once it is back, it resets the connection only if sent something. */
+    private static final int PING_AGAIN_TICKS = Loop.ticks(1_000);
     /** By then the socket itself is the likely trouble, since no other server has taken over. */
     private static final int ABANDON_TICKS = Loop.ticks(10_000);
 
@@ -109,6 +111,8 @@ final class Link {
                 send(PING);
             } else if (stream.quietTicks == SUSPECT_TICKS) {
                 servers.silent(stream.address);
+            } else if (stream.quietTicks % PING_AGAIN_TICKS == 0) {
+                send(PING);
             }
         }
         if (stream != null && stream.quietTicks < SUSPECT_TICKS) {

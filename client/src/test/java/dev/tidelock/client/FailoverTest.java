@@ -63,6 +63,17 @@ class FailoverTest extends ClientFixture {
     }
 
     @Test
+    void aSilentServerIsPingedAgainSoThatARebootedMachineResetsTheConnection() throws InterruptedException {
+        PortWriter writer = connection.writer("wire/in");
+        cluster.loseAnswers();
+        putAll(writer, items(0, 1));
+        Thread.sleep(3_000);
+
+        assertThat(cluster.requests()).filteredOn(Request::getPing).hasSizeGreaterThan(1);
+        cluster.elect(0);
+    }
+
+    @Test
     void anUnknownPutIsSettledByRepeatingIt() {
         PortWriter writer = connection.writer("queue/in");
         cluster.loseAnswers();
