@@ -39,12 +39,26 @@ class HistoryCheckerTest {
                     "variable")
             .map(name -> "import reo." + name + ";")
             .collect(Collectors.joining("\n"));
+    private static final String SLOT = "\nslot(a?, b!) { #RBA {a, ~b} $m = *, $m' = a {~a, b} b = $m, $m' = * }";
     private static final Map<String, String> CONNECTORS = Map.ofEntries(
             Map.entry("sync", "(a, x) { sync(a, x) }"),
+            Map.entry("halve", "(a, x) { slot(a, m) transformer<\"2 / value\">(m, x) }" + SLOT),
             Map.entry(
-                    "halve",
-                    "(a, x) { slot(a, m) transformer<\"2 / value\">(m, x) }"
-                            + "\nslot(a?, b!) { #RBA {a, ~b} $m = *, $m' = a {~a, b} b = $m, $m' = * }"),
+                    "relay",
+                    "(a, x) { slot(a, m) transformer<\"value - 1\">(m, n) over(n, x) }" + SLOT
+                            + "\nover(a?, b!) { #RBA {a, b} b = 2 / a }"),
+            Map.entry(
+                    "share",
+                    "(a, b, x) { slot(a, m) slot(b, n) over(m, n, x) }" + SLOT
+                            + "\nover(a?, b?, c!) { #RBA {a, b, c} c = a / b }"),
+            Map.entry(
+                    "mixed",
+                    "(a, b, x) { slot(a, m) over(b, m, x) }" + SLOT
+                            + "\nover(a?, b?, c!) { #RBA {a, b, c} c = a / b }"),
+            Map.entry(
+                    "own",
+                    "(a, x) { own(a, x) }"
+                            + "\nown(a?, b!) { #RBA {a, ~b} $m = *, $m' = a {~a, b} $m != 0, b = 2 / $m, $m' = * }"),
             Map.entry("fork", "(a, x, y) { sync(a, x) sync(a, y) }"),
             Map.entry("apart", "(a, b, x, y) { sync(a, x) sync(b, y) }"),
             Map.entry("queue", "(a, x) { fifo<2>(a, x) }"),
@@ -141,6 +155,17 @@ class HistoryCheckerTest {
             double | NOT_ALLOWED           | a 1 0 9 s; x 1 10 19 t
             double | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 4 20 29 u
             halve  |                       | a 0 0 9 s; dead-letter 0 10 19 z; a 1 20 29 t; x 2 30 39 u
+            halve  | NOT_ALLOWED           | a 2 0 9 s; a 1 20 29 t; x 2 30 39 u
+            halve  | NOT_ALLOWED           | a 2 0 9 s; dead-letter 0 10 19 z; a 1 20 29 t; x 2 30 39 u
+            relay  |                       | a 1 0 9 s; a 2 20 29 t; x 2 30 39 u
+            relay  | NOT_ALLOWED           | a 0 0 9 s; a 2 20 29 t; x 2 30 39 u
+            share  |                       | a 4 0 9 s; b 0 0 9 t; a 6 20 29 u
+            share  | NOT_ALLOWED           | a 4 0 9 s; b 2 0 9 t; a 6 20 29 u
+            mixed  |                       | a 2 0 9 s; b 4 10 19 t; x 2 10 19 t; a 1 20 29 u
+            mixed  | NOT_ALLOWED           | a 0 0 9 s; b 4 10 19 -; a 1 20 29 u
+            own    |                       | a "text" 0 9 s; a 1 20 29 t; x 2 30 39 u
+            own    | NOT_ALLOWED           | a 2 0 9 s; a 1 20 29 t; x 2 30 39 u
+            own    | NOT_ALLOWED           | a 0 0 9 s; a 1 20 29 t; x 2 30 39 u
             queue  | INVENTED              | dead-letter 0 50 59 z
             latest |                       | a 1 0 9 s; x 1 10 19 t; x 1 20 29 u; a 2 20 29 v; x 2 30 39 w
             latest | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 1 20 29 u

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tells which items a server may set aside because an expression fails on them. */
@@ -29,7 +30,7 @@ public final class Failures {
         };
     }
 
-    private static Stream<Term> terms(Rule rule) {
+    static Stream<Term> terms(Rule rule) {
         return Stream.concat(
                 Stream.concat(rule.outputs().stream(), rule.updates().stream())
                         .flatMap(assignment -> RuleScope.parts(assignment.term())),
@@ -38,16 +39,21 @@ public final class Failures {
 
     /** Whether an expression can be evaluated in a step that takes an item from {@code node}. */
     public static boolean canFailFrom(Wiring wiring, int node) {
+        return fallibleFrom(wiring, node).findAny().isPresent();
+    }
+
+    private static IntStream fallibleFrom(Wiring wiring, int node) {
         return wiring.downstream(node, channel -> !wiring.isBuffer(channel)).stream()
                 .flatMap(reached -> Arrays.stream(wiring.readers(reached)))
                 .map(reader -> wiring.wire(reader).channel())
-                .anyMatch(channel -> channel != Wiring.NONE && canFail(wiring.primitive(channel)));
+                .filter(channel -> channel != Wiring.NONE && canFail(wiring.primitive(channel)));
     }
 
-    /** Whether an expression can be evaluated on what an automaton reads or keeps. */
-    public static boolean canFailInOrBehind(Wiring wiring, int channel) {
-        return canFail(wiring.primitive(channel))
-                || Arrays.stream(wiring.outputs(channel)).anyMatch(output -> canFailFrom(wiring, wiring.node(output)));
+    /** The channels that can evaluate an expression on what an automaton reads or keeps, some more than once. */
+    public static IntStream fallibleInOrBehind(Wiring wiring, int channel) {
+        return IntStream.concat(
+                canFail(wiring.primitive(channel)) ? IntStream.of(channel) : IntStream.empty(),
+                Arrays.stream(wiring.outputs(channel)).flatMap(output -> fallibleFrom(wiring, wiring.node(output))));
     }
 
     /**
@@ -73,7 +79,8 @@ public final class Failures {
                     continue;
                 }
                 Primitive primitive = wiring.primitive(channel);
-                if (primitive instanceof Primitive.Rules && canFailInOrBehind(wiring, channel)) {
+                if (primitive instanceof Primitive.Rules
+                        && fallibleInOrBehind(wiring, channel).findAny().isPresent()) {
                     return true;
                 }
                 try {
@@ -90,7 +97,7 @@ public final class Failures {
         return false;
     }
 
-    private static List<Value> onward(Primitive primitive, Value item) throws ExpressionFailure {
+    static List<Value> onward(Primitive primitive, Value item) throws ExpressionFailure {
         return switch (primitive) {
             case Primitive.Filter filter ->
                 Expression.overItem(filter.expression()).holds(item) ? List.of(item) : List.of();

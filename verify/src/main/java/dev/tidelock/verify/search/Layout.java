@@ -28,6 +28,8 @@ final class Layout {
 
         /** The automata whose cells' contents meet an expression. */
         final Set<Integer> fallibleAutomata = new TreeSet<>();
+        /** The channels that evaluate those expressions. */
+        final BitSet cellReaders = new BitSet();
 
         int mergers;
         boolean lossy;
@@ -82,10 +84,13 @@ final class Layout {
             case Primitive.Lossy _ -> region.lossy = true;
             case Primitive.PriorityMerger _ ->
                 region.mergers += wiring.wire(wire).writes() ? 1 : 0;
-            case Primitive.Rules _ -> {
+            case Primitive.Rules automaton -> {
                 region.automata = true;
-                if (Failures.canFailInOrBehind(wiring, channel)) {
-                    region.fallibleAutomata.add(channel);
+                if (!automaton.cells().isEmpty()) {
+                    Failures.fallibleInOrBehind(wiring, channel).forEach(reader -> {
+                        region.fallibleAutomata.add(channel);
+                        region.cellReaders.set(reader);
+                    });
                 }
             }
             default -> {}

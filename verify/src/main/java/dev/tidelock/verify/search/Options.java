@@ -1,6 +1,7 @@
 package dev.tidelock.verify.search;
 
 import com.google.common.collect.Iterables;
+import dev.tidelock.verify.meaning.CellFailures;
 import dev.tidelock.verify.meaning.Failures;
 import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.search.Enumerator.Purpose;
@@ -212,20 +213,33 @@ final class Options {
                 moves.add(aside);
             }
         }
-        for (int channel : region.fallibleAutomata) {
-            for (int cell = 0; cell < store.cellCount(channel); cell++) {
-                Item content = store.cell(channel, cell);
-                Move aside = content == null ? null : Move.deadLetter(number, channel, cell, content);
-                if (aside != null && foresight.viable(aside)) {
-                    moves.add(aside);
-                }
-            }
+        if (!region.fallibleAutomata.isEmpty()) {
+            collectFailingCells(number, moves);
         }
         boolean nothingToMove = region.foreseeable
                 && (region.popped.isEmpty()
                         ? !unsureRegions.get(number)
                         : store.head(region.popped.getFirst()) == null);
         return nothingToMove || collect(purpose, number, null, true, moves, limit);
+    }
+
+    private void collectFailingCells(int number, List<Move> moves) {
+        Layout.Region region = layout.regions.get(number);
+        Predicate<CellFailures.Cell> fails = CellFailures.at(wiring, region.cellReaders, cell -> {
+            Item content = store.cell(cell.channel(), cell.index());
+            return content == null ? null : content.value();
+        });
+        for (int channel : region.fallibleAutomata) {
+            for (int cell = 0; cell < store.cellCount(channel); cell++) {
+                Item content = store.cell(channel, cell);
+                if (content != null && fails.test(new CellFailures.Cell(channel, cell))) {
+                    Move aside = Move.deadLetter(number, channel, cell, content);
+                    if (foresight.viable(aside)) {
+                        moves.add(aside);
+                    }
+                }
+            }
+        }
     }
 
     /** Adds the viable moves that stand for a step, or the hidden ones. Returns whether those were all. */

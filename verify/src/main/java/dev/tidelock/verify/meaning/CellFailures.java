@@ -1,0 +1,173 @@
+package dev.tidelock.verify.meaning;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which cells a server may empty because an expression fails on what they hold now, whether or not the rest of
+ * that step is ready. An expression that also reads a put's or a buffer's item sets that item aside instead, so only
+ * values made from cells, constants and spouts are followed.
+ */
+public final class CellFailures {
+    /** The cell numbered {@code index} of the automaton {@code channel}. */
+    public record Cell(int channel, int index) {}
+
+    /** A value, and the cells from which it was made. */
+    private record Made(Value value, Set<Cell> from) {}
+
+    /** Beyond either limit the ways are not followed, and then any cell may fail. */
+    private static final int WORK_LIMIT = 100_000;
+
+    private static final int DEPTH_LIMIT = 200;
+
+    private final Wiring wiring;
+    private final Function<Cell, @Nullable Value> contents;
+    private final Set<Cell> failing = new HashSet<>();
+    private final Set<Integer> path = new HashSet<>();
+    private long work;
+    private boolean cutShort;
+
+    private CellFailures(Wiring wiring, Function<Cell, @Nullable Value> contents) {
+        this.wiring = wiring;
+        this.contents = contents;
+    }
+
+    /** Evaluates the expressions of {@code channels} on all that the cells can send them. */
+    public static Predicate<Cell> at(Wiring wiring, BitSet channels, Function<Cell, @Nullable Value> contents) {
+        CellFailures failures = new CellFailures(wiring, contents);
+        channels.stream().forEach(failures::evaluate);
+        return cell -> failures.cutShort || failures.failing.contains(cell);
+    }
+
+    private void evaluate(int channel) {
+        if (wiring.primitive(channel) instanceof Primitive.Rules automaton) {
+            enabled(channel, automaton).stream()
+                    .flatMap(Failures::terms)
+                    .filter(Term.Cel.class::isInstance)
+                    .forEach(term -> values(channel, term));
+        } else {
+            passed(channel);
+        }
+    }
+
+    /** The rules that no guard over cells alone disables. */
+    private List<Rule> enabled(int channel, Primitive.Rules automaton) {
+        RuleScope scope = new RuleScope(_ -> null, cell -> contents.apply(new Cell(channel, cell)));
+        return automaton.rules().stream()
+                .filter(rule -> rule.guards().stream().allMatch(guard -> mayHold(scope, guard)))
+                .toList();
+    }
+
+    private static boolean mayHold(RuleScope scope, Guard guard) {
+        try {
+            return !scope.knows(RuleScope.parts(guard)) || scope.allHold(List.of(guard));
+        } catch (ExpressionFailure _) {
+            return true;
+        }
+    }
+
+    private List<Made> arriving(int input) {
+        int node = wiring.node(input);
+        List<Made> values = new ArrayList<>();
+        if (affordable(1) && path.add(node)) {
+            for (int writer : wiring.writers(node)) {
+                values.addAll(written(wiring.wire(writer)));
+            }
+            path.remove(node);
+        }
+        return values;
+    }
+
+    private boolean affordable(long cost) {
+        work += cost;
+        cutShort |= work > WORK_LIMIT || path.size() > DEPTH_LIMIT;
+        return !cutShort;
+    }
+
+    private List<Made> written(Wiring.Wire wire) {
+        int channel = wire.channel();
+        if (channel == Wiring.NONE || wiring.isBuffer(channel)) {
+            return List.of();
+        }
+        return switch (wiring.primitive(channel)) {
+            case Primitive.SyncSpout _ -> List.of(new Made(Value.NULL, Set.of()));
+            case Primitive.Rules automaton -> {
+                List<Made> values = new ArrayList<>();
+                enabled(channel, automaton).stream()
+                        .flatMap(rule -> rule.outputs().stream())
+                        .filter(output -> output.target() == wire.index())
+                        .forEach(output -> values.addAll(values(channel, output.term())));
+                yield values;
+            }
+            default -> passed(channel);
+        };
+    }
+
+    /** What a channel without rules gives out. */
+    private List<Made> passed(int channel) {
+        List<Made> values = new ArrayList<>();
+        for (int input : wiring.inputs(channel)) {
+            for (Made made : arriving(input)) {
+                try {
+                    Failures.onward(wiring.primitive(channel), made.value())
+                            .forEach(value -> values.add(new Made(value, made.from())));
+                } catch (ExpressionFailure _) {
+                    failing.addAll(made.from());
+                }
+            }
+        }
+        return values;
+    }
+
+    private List<Made> values(int channel, Term term) {
+        return switch (term) {
+            case Term.Empty _ -> List.of();
+            case Term.Constant constant -> List.of(new Made(constant.value(), Set.of()));
+            case Term.Input input -> arriving(wiring.inputs(channel)[input.index()]);
+            case Term.Memory memory -> {
+                Cell cell = new Cell(channel, memory.cell());
+                Value content = contents.apply(cell);
+                yield content == null ? List.of() : List.of(new Made(content, Set.of(cell)));
+            }
+            case Term.Cel cel -> results(channel, cel);
+        };
+    }
+
+    private List<Made> results(int channel, Term.Cel cel) {
+        List<Set<Made>> choices = new ArrayList<>();
+        long combinations = 1;
+        for (Term argument : cel.arguments()) {
+            choices.add(Set.copyOf(values(channel, argument)));
+            combinations = Math.min(combinations * choices.getLast().size(), WORK_LIMIT + 1);
+        }
+        if (combinations == 0 || !affordable(combinations)) {
+            return List.of();
+        }
+        List<Made> results = new ArrayList<>();
+        for (List<Made> arguments : Sets.cartesianProduct(choices)) {
+            Set<Cell> from =
+                    arguments.stream().flatMap(made -> made.from().stream()).collect(Collectors.toSet());
+            try {
+                Expression expression = Expression.over(cel.expression(), cel.variables());
+                results.add(new Made(expression.apply(Lists.transform(arguments, Made::value)), from));
+            } catch (ExpressionFailure _) {
+                failing.addAll(from);
+            }
+        }
+        return results;
+    }
+}
