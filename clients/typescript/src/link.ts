@@ -8,6 +8,8 @@ export const TICK_MS = 25;
 const BRIEF_TICKS = 50 / TICK_MS;
 const PING_TICKS = 200 / TICK_MS;
 const SUSPECT_TICKS = 400 / TICK_MS;
+/** A machine that lost power closed nothing. Once it is back, it resets the connection only if sent something. */
+const PING_AGAIN_TICKS = 1_000 / TICK_MS;
 const ABANDON_TICKS = 10_000 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
 /** A port that was open may be missing for a moment while its connector is redeployed. */
@@ -147,7 +149,7 @@ export class Link {
       // Another session of this connection has already sat out the wait.
       this.send({ ping: true });
       stream.quietTicks = SUSPECT_TICKS;
-    } else if (stream.quietTicks === PING_TICKS) {
+    } else if (stream.quietTicks === PING_TICKS || stream.quietTicks % PING_AGAIN_TICKS === 0) {
       this.send({ ping: true });
     } else if (stream.quietTicks === SUSPECT_TICKS) {
       this.#servers.silent(stream.address);

@@ -25,6 +25,8 @@ def ticks(seconds: float) -> int:
 _BRIEF_TICKS = ticks(0.05)
 _PING_TICKS = ticks(0.2)
 _SUSPECT_TICKS = ticks(0.4)
+# A machine that lost power closed nothing. Once it is back, it resets the connection only if sent something.
+_PING_AGAIN_TICKS = ticks(1)
 _ABANDON_TICKS = ticks(10)
 _EAGER_SEARCH_TICKS = ticks(2)
 # A port that was open may be missing for a moment while its connector is redeployed.
@@ -197,7 +199,7 @@ class Link:
             # Another session of this connection has already sat out the wait.
             stream.ping()
             stream.quiet_ticks = _SUSPECT_TICKS
-        elif stream.quiet_ticks == _PING_TICKS:
+        elif stream.quiet_ticks == _PING_TICKS or stream.quiet_ticks % _PING_AGAIN_TICKS == 0:
             stream.ping()
         elif stream.quiet_ticks == _SUSPECT_TICKS:
             self._servers.silent(stream.address)
