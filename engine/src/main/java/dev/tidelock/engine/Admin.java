@@ -46,6 +46,12 @@ public interface Admin {
     /** Tells the listener of each saved step that this shard decides for the deployment, until the result is run. */
     Runnable trace(long deployment, Consumer<TracedStep> listener);
 
+    /**
+     * Bounds the buffered items and kept takes of all parts together, for this term. Beyond it, every buffer and client
+     * that holds over {@link Limits#MODEST_BYTES} waits.
+     */
+    void limitStoredBytes(long bytes);
+
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();
 }

@@ -33,6 +33,9 @@ final class BufferEnd extends OwnEnd {
     /** For the writing half of a split buffer: the reading half has places for the items below this index. */
     long credit;
 
+    private long weighedBytes;
+    private boolean overLimit;
+
     BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
         this.buffer = buffer;
@@ -85,7 +88,20 @@ final class BufferEnd extends OwnEnd {
 
     @Override
     boolean isOverLimit() {
-        return store.items().bytes() > Limits.BUFFER_BYTES;
+        return overLimit;
+    }
+
+    /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */
+    void weigh() {
+        if (kind() == End.Kind.POP && half == null) {
+            if (twin != null) {
+                twin.weigh();
+            }
+            return;
+        }
+        region.part.noteStored(store.items().bytes() - weighedBytes);
+        weighedBytes = store.items().bytes();
+        overLimit = weighedBytes > region.part.allowance(Limits.BUFFER_BYTES);
     }
 
     /** A break that ends within the turn is none: the next round would be here before the other end's region has run. */
@@ -113,6 +129,7 @@ final class BufferEnd extends OwnEnd {
 
     @Override
     void applied(Hold use, Effect.Use effect, boolean durable) {
+        weigh();
         super.applied(use, effect, durable);
         if (twin != null) {
             twin.lane.refresh();

@@ -102,6 +102,7 @@ abstract sealed class BufferHalf {
             }
             end.credit = credit.getLimit();
             end.region.decider.reconsider();
+            end.weigh();
             end.lane.refresh();
             end.region.part.noteActivity();
             sendSaved();
@@ -161,6 +162,7 @@ abstract sealed class BufferHalf {
                     end.region.part.write(new Effect.Append(end.store.index(), Wire.value(item)));
                 }
             }
+            end.weigh();
             end.lane.refresh();
             end.region.part.noteActivity();
             changed();

@@ -21,9 +21,6 @@ final class ClientLane extends Lane {
     /** How long past its timeout an operation that is held, or behind another, may wait for a definite answer. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** A client that keeps less than this is not held back by what others in its connector keep. */
-    private static final long MODEST_KEPT_BYTES = 1 << 20;
-
     final Ledger ledger;
     final Set<PortSession> sessions = new LinkedHashSet<>();
     private final PortEnd port;
@@ -314,9 +311,11 @@ final class ClientLane extends Lane {
     /** Holds the client's takes back while it keeps too much. */
     private void weigh() {
         part.keptBytes += ledger.keptBytes() - keptBytes;
+        part.noteStored(ledger.keptBytes() - keptBytes);
         keptBytes = ledger.keptBytes();
-        boolean over =
-                keptBytes > (part.keptBytes > Limits.CONNECTOR_KEPT_BYTES ? MODEST_KEPT_BYTES : Limits.KEPT_BYTES);
+        boolean over = keptBytes
+                > part.allowance(
+                        part.keptBytes > Limits.CONNECTOR_KEPT_BYTES ? Limits.MODEST_BYTES : Limits.KEPT_BYTES);
         if (over != overLimit) {
             overLimit = over;
             port.lanesOverLimit += over ? 1 : -1;

@@ -46,6 +46,11 @@ final class Context {
     private long rounds;
     long nowNanos;
 
+    /** Buffered items and kept takes in all parts. */
+    long storedBytes;
+
+    long storedBytesLimit = Long.MAX_VALUE;
+
     Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.self = new Chain(store.shard(), term);
         this.journal = new Journal(store);

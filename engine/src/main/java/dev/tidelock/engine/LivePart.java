@@ -44,6 +44,7 @@ final class LivePart {
     private final Chore rest;
     private long idleSteps;
     private int repeatPeriods;
+    private long storedBytes;
     private boolean removed;
 
     LivePart(Context context, PartStore store) {
@@ -120,6 +121,9 @@ final class LivePart {
         if (store.stage() == stage || !isAlive()) {
             return;
         }
+        if (stage == Stage.DISCARDED) {
+            noteStored(-storedBytes);
+        }
         write(new Effect.Enter(stage));
         if (stage == Stage.RUNNING) {
             awaitRepeats();
@@ -136,6 +140,18 @@ final class LivePart {
         enter(Stage.DISCARDED);
         write(new Effect.Remove());
         removed = true;
+    }
+
+    void noteStored(long moreBytes) {
+        if (isAlive()) {
+            storedBytes += moreBytes;
+            context.storedBytes += moreBytes;
+        }
+    }
+
+    /** How much one buffer or client may hold: its own limit, or little once the whole shard holds too much. */
+    long allowance(long limitBytes) {
+        return context.storedBytes > context.storedBytesLimit ? Limits.MODEST_BYTES : limitBytes;
     }
 
     /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */
@@ -238,6 +254,7 @@ final class LivePart {
                 if (end.twin != null) {
                     end.twin.twin = end;
                 }
+                end.weigh();
                 end.lane.refresh();
             }
         }

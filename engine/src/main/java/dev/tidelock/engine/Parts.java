@@ -143,6 +143,11 @@ final class Parts implements Admin, Links.Listener {
     }
 
     @Override
+    public void limitStoredBytes(long bytes) {
+        context.storedBytesLimit = bytes;
+    }
+
+    @Override
     public Map<String, Long> counters() {
         return context.counters();
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.replication.Group;
 import java.util.ArrayDeque;
@@ -30,6 +31,9 @@ public final class EngineHost implements Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
     private static final long CLOCK_ORIGIN = System.nanoTime();
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+    /** A server has four copies of shards' items: its leader's two, and two others'. Together they get a third. */
+    private static final int HEAP_SHARES = 12;
+
     private static final long MAX_SLEEP_NANOS = 1_000_000_000;
     private static final int SMALL_FRAME_BYTES = 256 << 10;
     private static final long NO_ROOM_SLEEP_NANOS = 5_000_000;
@@ -77,6 +81,10 @@ public final class EngineHost implements Leadership {
         this.shard = shard;
         this.term = term;
         this.engine = engine;
+        engine.admin()
+                .limitStoredBytes(Math.max(
+                        Limits.KEPT_BYTES + Limits.KEPT_BYTES / 4,
+                        Runtime.getRuntime().maxMemory() / HEAP_SHARES));
         this.fences = new HashMap<>(fences);
         this.surroundings = surroundings;
         this.tally = tally;

@@ -132,6 +132,35 @@ class LimitsTest {
         assertThat((long) in.completions()).isGreaterThan(accepted);
     }
 
+    @Test
+    void aShardsBudgetHoldsBackThoseWhoHoardAndNobodyElse() {
+        Lockstep cluster = new Lockstep("(in, out, a, b, c, d) { fifo<1000>(in, out) sync(a, b) fifo<4>(c, d) }", "");
+        cluster.hostOf("in").engine.admin().limitStoredBytes(10 * MEBIBYTE);
+        Service in = cluster.open("in");
+        cluster.run(1000, () -> in.keepOpen(1, LARGE));
+        assertThat(in.completions()).isBetween(10, 11);
+
+        Service writer = cluster.open("a");
+        Service hoarder = cluster.open("b");
+        Service modestWriter = cluster.open("c");
+        Service modestReader = cluster.open("d");
+        IntStream.range(0, 8).forEach(_ -> hoarder.take());
+        cluster.run(1000, () -> {
+            writer.keepOpen(1, LARGE);
+            modestWriter.keepOpen(1);
+            modestReader.keepOpen(1);
+        });
+        assertThat(hoarder.completions()).isBetween(1, 2);
+        assertThat(modestReader.completions()).isGreaterThan(50);
+
+        Service out = cluster.open("out");
+        cluster.run(1000, () -> {
+            out.keepOpen(1);
+            in.keepOpen(1, LARGE);
+        });
+        assertThat(in.completions()).isGreaterThan(50);
+    }
+
     private static Value bytes(int size) {
         return new Value(ByteString.copyFrom(new byte[size]), true);
     }
