@@ -19,13 +19,13 @@ library holds by itself when a log names one member. First built in df206b7.
 
 ## Changes of membership
 
-These rules are reasoned and tested (`CensusTest`, `MembershipTest`). They have not been model-checked.
+These rules are tested (`CensusTest`, `MembershipTest`), and `spec/gate.pml` checks the replacement of one copy.
 
 - The copy asks the members named by the most up-to-date log that it has heard of, old and new ones during a change. So
   a disk from before a change finds the present members, and does not wait for a removed one.
 - "Ask everyone" would stop a new copy from ever replacing a dead one. A copy that is not yet an established member
-  needs only a majority that includes the present leader, and, halfway through the change, all the new members.
-- Former members are not asked, so a leader takes no records while it removes itself.
+  needs only a majority that includes the present leader. Once the change has begun it needs everyone.
+- A former member is asked only until half of the new ones have logged its leaving (`simulation.md` says why), so a leader takes no records while it removes itself.
 - A log that names only this server proves nothing, since the group may have grown. The members that the copy was
   started with are asked as well.
 - A new group forms when all its founders are empty and agree on who they are.

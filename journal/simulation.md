@@ -30,7 +30,7 @@ at a source the position check covers for it, and only a sink without positions 
 | 1 of 12,000 seeds | A deposed writing half was granted credit for its successor's items, and threw. | `BufferHalf`, c63bbe2 |
 | 3 of 50,000 seeds | Drops that relied on a full buffer followed each other with no break, so its reader never ran. | `BufferEnd`, fd45694 |
 | a scripted ring | Claims for an end that none could help made a new request wait 460 ms. | `Claims`, fd45694 |
-| `gate.pml` | A copy can forget its vote for a server that is leaving. Not fixed. | `Census` |
+| `gate.pml` | A copy can forget its vote for a server that is leaving. | `Census`, 4665d2f; see below |
 
 After those fixes, 100,000 seeds passed at 672f3f1, and again at 14a85e0: 48 million steps, 2.4 million rounds and 45,161
 redeploys, in 2 min 16 s. The history checker left 114 of them undecided.
@@ -56,3 +56,6 @@ majority of the new members, counting the asker's own disk, have logged the fina
 logs can vote for the leaver, and a disk that holds the entry also holds the term of any vote cast before it. Asking until the
 entry is known to be committed would be simpler, but nobody knows that after a total power loss, and every group that had ever
 changed would wait for a server long gone. `replace` now holds with no assumption, and fails without either rule.
+
+The first version learned who had left from the other answers' members. A review showed that an empty newcomer and a wiped member name
+nobody, and that a model changed to match fails. Now the log that has the final entry says where it is and whom it removed.

@@ -9,8 +9,21 @@ import com.google.common.io.ByteStreams;
  *
  * @param position the end of its log, all of it fsynced
  * @param members the latest in its log; if that is empty, those it was started with
+ * @param change how its log came by those members
  */
-record Answer(long term, Position position, boolean leads, Members members) {
+record Answer(long term, Position position, boolean leads, Members members, Change change) {
+    /** The entry that last changed the members, and who they were before it. */
+    record Change(Position position, Members before) {
+        /** For a log whose members have not changed since it began, or since its snapshot. */
+        static Change none(Members members) {
+            return new Change(Position.EMPTY, members);
+        }
+    }
+
+    boolean holds(Answer newest) {
+        return members.equals(newest.members) && position.reaches(newest.change.position());
+    }
+
     byte[] encode() {
         ByteArrayDataOutput output = ByteStreams.newDataOutput();
         output.writeLong(term);
@@ -18,6 +31,9 @@ record Answer(long term, Position position, boolean leads, Members members) {
         output.writeLong(position.index());
         output.writeBoolean(leads);
         members.writeTo(output);
+        output.writeLong(change.position().term());
+        output.writeLong(change.position().index());
+        change.before().writeTo(output);
         return output.toByteArray();
     }
 
@@ -27,6 +43,7 @@ record Answer(long term, Position position, boolean leads, Members members) {
                 input.readLong(),
                 new Position(input.readLong(), input.readLong()),
                 input.readBoolean(),
-                Members.readFrom(input));
+                Members.readFrom(input),
+                new Change(new Position(input.readLong(), input.readLong()), Members.readFrom(input)));
     }
 }

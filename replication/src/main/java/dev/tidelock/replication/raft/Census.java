@@ -1,7 +1,6 @@
 package dev.tidelock.replication.raft;
 
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -68,18 +67,18 @@ final class Census {
 
     /**
      * Everyone who may hold a vote that this copy has forgotten. A server that has left can still win an election
-     * until most of the members have logged its leaving, so until then it is asked too.
+     * until half of the members have logged its leaving, so until then it is asked too.
      */
     private SortedSet<String> possibleCandidates() {
-        Members members = newest().members();
-        List<Members> logged = members.current().stream()
+        Answer newest = newest();
+        List<String> current = newest.members().current();
+        long holders = current.stream()
                 .map(answers::get)
-                .filter(answer -> answer != null && !answer.position().equals(Position.EMPTY))
-                .map(Answer::members)
-                .toList();
-        var servers = new TreeSet<>(members.all());
-        if (2 * Collections.frequency(logged, members) <= members.current().size()) {
-            logged.forEach(older -> servers.addAll(older.all()));
+                .filter(answer -> answer != null && answer.holds(newest))
+                .count();
+        var servers = new TreeSet<>(newest.members().all());
+        if (2 * holders < current.size()) {
+            servers.addAll(newest.change().before().all());
         }
         return servers;
     }

@@ -39,7 +39,7 @@ record Handover(Run run, Leadership leadership) {
         withLeader.add(run.wire.self());
         change(Members.of(withLeader));
         if (!members.contains(run.wire.self())) {
-            // The gate does not ask former members, so one must not be committing records as it leaves.
+            // The gate soon stops asking a former member, so one must not be committing records as it leaves.
             endTerm(() -> change(Members.of(members)));
         }
     }

@@ -63,7 +63,33 @@ final class RaftNode extends NodeImpl {
     }
 
     Members members() {
+        return members((ConfigurationEntry) CONFIGURATION.getVolatile(this));
+    }
+
+    /** Every leader logs the members again, so this looks back past entries that change nothing. */
+    private Answer.Change lastChange() {
+        var log = (LogManager) LOG_MANAGER.get(this);
         var entry = (ConfigurationEntry) CONFIGURATION.getVolatile(this);
+        Members members = members(entry);
+        while (entry.getId().getIndex() > 1) {
+            LogId at = entry.getId();
+            try {
+                entry = log.getConfiguration(at.getIndex() - 1);
+            } catch (IllegalArgumentException inSnapshot) {
+                // A snapshot can be taken at any moment, so the library's own check is the only sure one.
+                break;
+            }
+            if (entry.isEmpty() || entry.getId().getIndex() >= at.getIndex()) {
+                break;
+            }
+            if (!members(entry).equals(members)) {
+                return new Answer.Change(new Position(at.getTerm(), at.getIndex()), members(entry));
+            }
+        }
+        return Answer.Change.none(members);
+    }
+
+    private Members members(ConfigurationEntry entry) {
         readLock.lock();
         try {
             return Members.ofPeers(
@@ -88,7 +114,7 @@ final class RaftNode extends NodeImpl {
         Position position = position(true);
         readLock.lock();
         try {
-            return new Answer(Math.max(term(), position.term()), position, leads(), members());
+            return new Answer(Math.max(term(), position.term()), position, leads(), members(), lastChange());
         } finally {
             readLock.unlock();
         }

@@ -10,16 +10,26 @@ class CensusTest {
         return letters.chars().mapToObj(Character::toString).toList();
     }
 
+    private static Answer unchanged(long term, Position position, boolean leads, Members members) {
+        return new Answer(term, position, leads, members, Answer.Change.none(members));
+    }
+
+    /** Its last entry made the members abd, after a joint entry with abc. */
+    private static Answer afterReplacingC() {
+        var change = new Answer.Change(new Position(2, 100), new Members(ids("abd"), ids("abc")));
+        return new Answer(2, change.position(), false, Members.of(ids("abd")), change);
+    }
+
     private static Answer empty(String members) {
-        return new Answer(0, Position.EMPTY, false, Members.of(ids(members)));
+        return unchanged(0, Position.EMPTY, false, Members.of(ids(members)));
     }
 
     private static Answer follower(long term, long index, String members) {
-        return new Answer(term, new Position(1, index), false, Members.of(ids(members)));
+        return unchanged(term, new Position(1, index), false, Members.of(ids(members)));
     }
 
     private static Answer leader(long term, String members, String outgoing) {
-        return new Answer(term, new Position(term, 100), true, new Members(ids(members), ids(outgoing)));
+        return unchanged(term, new Position(term, 100), true, new Members(ids(members), ids(outgoing)));
     }
 
     @Test
@@ -36,22 +46,32 @@ class CensusTest {
     @Test
     void theNewestLogSaysWhomToAsk() {
         var census = new Census("b", follower(1, 5, "abc"), ids("abc"), false);
-        census.record("a", follower(1, 9, "abd"));
+        census.record("a", afterReplacingC());
         assertThat(census.toAsk()).contains("d");
         assertThat(census.missing()).containsExactly("c", "d");
-        census.record("d", follower(1, 9, "abd"));
+        census.record("d", afterReplacingC());
         assertThat(census.missing()).isEmpty();
     }
 
     @Test
     void aServerThatHasLeftIsAskedUntilMostMembersHaveLoggedThat() {
         var census = new Census("d", empty("abd"), ids("abd"), false);
-        census.record("a", leader(2, "abd", ""));
-        census.record("b", new Answer(2, new Position(2, 99), false, new Members(ids("abd"), ids("abc"))));
+        census.record("a", afterReplacingC());
+        census.record("b", unchanged(2, new Position(2, 99), false, new Members(ids("abd"), ids("abc"))));
         assertThat(census.toAsk()).contains("c");
         assertThat(census.missing()).containsExactly("c");
-        census.record("b", new Answer(2, new Position(2, 100), false, Members.of(ids("abd"))));
+        census.record("b", afterReplacingC());
         assertThat(census.missing()).isEmpty();
+    }
+
+    @Test
+    void neitherAnEmptyLogNorAnOldOneWithTheSameMembersCountsAsHavingLoggedIt() {
+        var census = new Census("b", empty("abd"), ids("abd"), false);
+        census.record("a", afterReplacingC());
+        census.record("d", empty("abd"));
+        assertThat(census.missing()).containsExactly("c");
+        census.record("d", follower(1, 5, "abd"));
+        assertThat(census.missing()).containsExactly("c");
     }
 
     @Test
