@@ -43,11 +43,48 @@ Found at 215d0ad:
 6. `/metrics` lacks `stream_pauses_total` on a new server.
 7. The API page gives 410 for an erased client, but after `forget` its `seq` 1 runs as a new operation.
 
+## The second check
+
+The same cluster and load, again with none of the product's code or tests read. Findings 2 and 4 to 6 no longer show in the probes.
+The docs now cover 3 and 7, which the audit does not test. The load is the one-minute average at the faults, on 32 cores.
+
+| Commit | Seed | Faults | Requests | Steps | Lost, doubled, partial or misordered items | Load | Waits over 2 s, or else the longest |
+|---|---|---|---|---|---|---|---|
+| 4665d2f | 1 | 6, all one-way | 194,106 | 71,862 | 0 | 15 to 19 | 2.16 s, a server that hears nothing |
+| d9c3a4f | 6 | 18 | 369,669 | 131,065 | 0 | 17 to 53 | 4.45 s, a server that is not heard; 4.21 s, one cut off; 2.50 s, one that hears nothing; 2.17 s, such a site |
+| d9c3a4f | 7 | 18 | 361,721 | 127,907 | 0 | 17 to 53 | 1.94 s, a site that hears nothing |
+| e32f62f | 8 | 4: empty and old disks, all killed | 110,646 | 35,752 | 0 | 29 to 72 | 0.36 s |
+
+Each record's 30 planted errors were caught. Seeds 6 and 7 ran side by side, and neither passed: 6 exited with 4, and 7 with 1.
+Both had first been started at c0f4da5, and were stopped after 40 s, before any result, because the engine had just changed.
+After a kill, a pause or a harmed disk the longest wait was 0.68 s.
+
+Found:
+
+8. **A merger across sites does not always serve the longest-waiting writer.** Seed 7's probe got `0 2 3 4 5 1`, which was 1 of its 295
+   expectations. Seed 6 met all 295. `inspect` had listed each put as waiting at least 0.5 s before the next was sent, and writers 1 and 5
+   share a port. No item was lost or doubled. The probe was then run on new clusters at d9c3a4f, with no change of leader logged before they stopped:
+
+   | Beside the probe | Wrong order in a connector's first round | In its later rounds |
+   |---|---|---|
+   | Nothing | 0 of 24 | 0 of 72 |
+   | The other probes, with the load reaching 75 | 10 of 24 | 0 of 48 |
+   | A deploy, an undeploy or large values on other connectors, once all six puts wait | 1, 2 and 2 of 4 | |
+
+   In 11 of these 15, writer 1 alone was moved to the end. The cause was not found.
+9. **A partition can cost more than 2 s.** Both waits over 4 s were for shard 5, whose leader had stepped down within 0.7 s of the
+   stall. In the first, its successor led 3.6 s later. In the second there was none until the cut healed, 3.5 s later, so 4.21 s is only a lower
+   bound. That fits the documented patience of servers that keep stalling, but the logs do not say that it had grown. In the 2.16 s
+   wait the leader stepped down after 0.6 s, its successor led 1.0 s later and two terms on, and the answer took 0.6 s more.
+
+One expectation was changed. A `put` that reuses a `seq` with another value exits with 2 since 5374939, and the probe at 4665d2f
+expected 1. The interface calls this an error and not a refusal, after which a client would go on with the next `seq`, so 2 is right.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on
   a cluster that had just started. It did not happen in 100 rounds on a warm one. The probe now waits until `inspect` lists each request,
-  and passed twice. Late arrival is the likely cause, but that was not shown.
+  and passed twice. Late arrival seemed the likely cause, but finding 8 shows the same with requests that are known to wait.
 - Swapping two neighbouring items looked like a sure error to plant. With three writers whose puts overlap it can be right, so the
   items are now far apart.
 - `lossy` was at first judged only away from faults, which left out the moments that the promise is about.
