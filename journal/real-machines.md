@@ -1,0 +1,51 @@
+# What separate machines showed
+
+The figures, commands and hardware are in `docs/real-machines.md`. The machines were virtual machines whose traffic goes through
+tunnels on their own cores. Requests for 89, 86 and 44 machines got none, and growing a small cluster stopped at 40 servers.
+
+| Runs | Commit |
+|---|---|
+| Power loss on 3 machines | 72a4c4e |
+| Rates, kill and pause on 17; the guide | 12f9031 |
+| Power loss on 17; rates and the 395 s run on 40 | 5c9c151 |
+| Power loss on 40, the corridor, crowded machines | c5683dc |
+
+## Clients that stayed away after a power cut
+
+**Problem.** On 17 machines every shard had a leader 11 s after all lost power, and most puts had their answers by 19 s. A few
+connectors stayed blocked for 22 to 33 s, and some until after the next cut, 38 s later: the longest wait was 67 s. With kill -9
+this had never shown, because the kernel closes a killed process's sockets.
+
+**Likely cause**, from reading the client and not from a trace. It pinged a quiet stream once. A machine that is back from a power cut resets a
+connection only when it is sent something, and a reader has nothing more to send. The other copies redirect it to the same
+address, which it believes it is connected to. So it waited until the stream was abandoned, and one absent reader blocks a whole
+synchronous region. That wait is 10 s of ticks, which does not explain all of the 67 s.
+
+**Choice.** Ping again every second, in all three clients (c5683dc for Java). Abandoning sooner was rejected on paper, since it
+repeats a whole window at a server that is only busy. With the same two cuts 38 s apart, the longest wait was then 19.7 s, with no
+stragglers. That run had 40 machines rather than 17, so it is not a clean comparison.
+
+**Left.** The first answers come 10 s after the cut, and the last 9 s later. Why the clients take that long was not found.
+1,200 of them shaking hands with cold servers, on one network thread each, is the guess.
+
+On 3 machines, the last restart also started 12 empty servers by mistake, which joined the cluster. The run drained with no violation.
+
+## What limits Quaymark
+
+**Wrong guess:** that the held rate would follow the completed rate. 17 machines complete 60,000 and hold only 5,000 of the rates
+tried. The processor time hardly depends on the rate: machines were 8 to 27% idle at 10,000, and 3 to 22% at 60,000, since
+batches grow with the load while the number of messages stays. On 40 machines at 60,000, in percent of one core, averaged over four minutes:
+
+| Tunnels and the rest of the system | Server in all | Client connections | Peer connections | Log | Engine | Idle |
+|---|---|---|---|---|---|---|
+| 77 | 55 | 10 | 11 | 9 | 9 | 48 |
+
+A step across sites needs several commits and messages in a row, and each queues for a core. At 5,000 its median is already 40 to
+69 ms. So what stands in the way of higher held rates is the number of messages and of waits in a round, not the engine. No
+tuning was tried here, and no rate was found that 40 machines could not complete.
+
+**Cold servers matter.** 60,000 on 40 machines had a p99 of 243 ms in the servers' second minute, and 109 ms from their fifth on
+(with another seed). The 20 s runs understate what a warm cluster holds.
+
+**Handing back costs more than failing.** On 17 machines at 5,000, puts waited up to 1.9 s when two machines lost power, and over
+3.2 s when their shards went back to the restarted servers.
