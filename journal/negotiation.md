@@ -58,3 +58,10 @@ and make progress there because each failure is a new request that the next atte
 - One budget of portless steps for a whole part let a spinning region starve the part's ports. Now only the region that
   overdraws it rests.
 - A lossy sink without a reader reported that it had never waited, and a router never chose it.
+
+## What the independent check found
+
+On new clusters a cut merger sometimes served its second-oldest writer last. That writer's first vote, from cold code, came
+after the decider had given its take to another, and the lane of a failed round went to the back of the queue. It now gets its
+place back. Waiting 150 ms for a first vote would avoid the swap too, but then a silent leaf held up other writers for over 100 ms,
+and a wide step starved, in `FairnessTest`.

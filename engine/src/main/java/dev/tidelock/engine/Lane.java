@@ -26,6 +26,7 @@ abstract class Lane {
     Lane next;
 
     private long free;
+    private long sinceBeforeHolds;
 
     // Kept by the region's offers: the parent knows of the positions below this index.
     long offered = Long.MIN_VALUE;
@@ -70,6 +71,7 @@ abstract class Lane {
 
     /** A step uses {@code index}, and the lane goes behind the others. */
     void advancePast(long index) {
+        sinceBeforeHolds = isHeld() ? sinceBeforeHolds : since;
         if (isFree()) {
             end.unlist(this);
         }
@@ -80,10 +82,15 @@ abstract class Lane {
         }
     }
 
-    /** Frees what was held by rounds that came to nothing. */
+    /** Frees what was held by rounds that came to nothing. The lane was not served, so it gets its place back. */
     void rewind() {
+        boolean wasHeld = isHeld();
         cursor = position();
         refresh();
+        if (wasHeld && isFree()) {
+            end.unlist(this);
+            end.list(this, sinceBeforeHolds);
+        }
     }
 
     private void recount() {

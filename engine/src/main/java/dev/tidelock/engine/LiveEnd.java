@@ -204,15 +204,27 @@ abstract class LiveEnd {
     }
 
     void list(Lane lane) {
-        lane.since = region.context.ticket();
-        lane.previous = last;
+        list(lane, region.context.ticket());
+    }
+
+    void list(Lane lane, long since) {
+        lane.since = since;
         lane.next = null;
-        if (last == null) {
+        lane.previous = last;
+        while (lane.previous != null && lane.previous.since > since) {
+            lane.next = lane.previous;
+            lane.previous = lane.previous.previous;
+        }
+        if (lane.previous == null) {
             first = lane;
         } else {
-            last.next = lane;
+            lane.previous.next = lane;
         }
-        last = lane;
+        if (lane.next == null) {
+            last = lane;
+        } else {
+            lane.next.previous = lane;
+        }
     }
 
     void unlist(Lane lane) {

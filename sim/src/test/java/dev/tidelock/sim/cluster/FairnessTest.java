@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +100,25 @@ class FairnessTest {
         assertThat(wide.longestGapMillis(0)).isLessThan(200);
         assertThat(busy)
                 .allSatisfy(service -> assertThat(service.longestGapMillis(0)).isLessThan(100));
+    }
+
+    @Test
+    void aWriterWhoseVoteCameTooLateKeepsItsPlace() {
+        Lockstep cluster = new Lockstep(MERGE, "a=1 b=2 c=3 m=0 out=0");
+        List<Service> writers = Stream.of("a", "b", "c").map(cluster::open).toList();
+        for (int item = 0; item < writers.size(); item++) {
+            writers.get(item).put(Service.item(item));
+            cluster.run(30);
+        }
+        Service out = cluster.open("out");
+        cluster.hostOf("a").delayed = true;
+        out.take();
+        cluster.run(200);
+        cluster.hostOf("a").delayed = false;
+        cluster.run(100);
+        out.take();
+        cluster.run(100);
+        assertThat(out.taken).containsExactly(Service.item(1), Service.item(0));
     }
 
     @ParameterizedTest
