@@ -17,7 +17,8 @@ public final class Stalls {
     private static final int RECURRING_PERIODS = 3;
 
     private static final int PATIENCE_PER_STALL = 5;
-    private static final long MAX_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    /** With an election and the clients' return, a part must still run again within 2 s. */
+    private static final long MAX_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
 
     private final LongSupplier clockNanos;
     private volatile long patienceNanos;

@@ -27,8 +27,8 @@ class StallsTest {
 
     @Test
     void recurringStallsAreBorneUpToALimitAndThenForgotten() {
-        assertThat(patienceMillisAfter(6, 300)).isEqualTo(1_500);
-        assertThat(patienceMillisAfter(6, 9_000)).isEqualTo(4_000);
+        assertThat(patienceMillisAfter(6, 200)).isEqualTo(1_000);
+        assertThat(patienceMillisAfter(6, 9_000)).isEqualTo(1_300);
         assertThat(patienceMillisAfter(20, 0)).isEqualTo(500);
     }
 }
