@@ -57,3 +57,17 @@ with cold caches by 41 processes on 32 cores.
 `handoff` at 220,000 on 12 cores (6e589aa) completed only 118,000, with 5.5 cores in the collector. Cold servers had built a
 backlog in the first second, and each take's outcome lived on all three copies for up to half a second before its `done`.
 Readers now say `done` after 256 KiB, and `bench` climbs to its rate during the warm-up.
+
+## What the final runs added
+
+The figures are in `docs/performance.md`. No constant or flag was changed for them.
+
+- **Overload is not cured.** At e32f62f, `handoff` on 12 cores completed 97,000 of 280,000 a second, and then 320,000 of
+  340,000, with the host idle both times. The ramp and the earlier `done` moved the collapse past 220,000 but did not remove it.
+- **`handoff-cut` at 22,000** is on the edge. It held with a p99 of 33 ms at a9b43af, and had one of 459 ms at 1ed8ffb.
+- **The host matters as much as the rate.** Quaymark's p99 was 108 ms at 80,000 and 95 ms at 100,000 in the next run, with the
+  cores kept waiting for 7% and 3% of the time. At 28%, even 60,000 fell 14 s behind.
+- **The corridor is still marginal** at 10,000: 90 and 91 ms in runs of 30 s at 1ed8ffb, and 111 ms in one of 15 s at e32f62f.
+  Whether the shorter run, the commit or the host made the difference is not known.
+- **The peers' sweeps were too narrow.** Three rates around their earlier limits were tried, and neither Kafka nor PostgreSQL
+  held any with fsync. The comparison therefore uses Kafka's earlier and better figure.
