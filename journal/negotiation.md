@@ -63,5 +63,6 @@ and make progress there because each failure is a new request that the next atte
 
 On new clusters a cut merger sometimes served its second-oldest writer last. That writer's first vote, from cold code, came
 after the decider had given its take to another, and the lane of a failed round went to the back of the queue. It now gets its
-place back. Waiting 150 ms for a first vote would avoid the swap too, but then a silent leaf held up other writers for over 100 ms,
-and a wide step starved, in `FairnessTest`.
+place back. That left a swap of neighbours in 3 of 16 first rounds. Starting the running average of a vote's time at 150 ms
+failed `FairnessTest`: it decays too slowly, so a silent leaf held up other writers for over 100 ms. Instead a fragment's
+first vote alone may take 300 ms.

@@ -25,6 +25,7 @@ same instants as the others: the whole process stood still.
 | 3 cores | both changes | 7 | 37,300 |
 | 3 cores | 2bcbde9 | 5 | 57,600 |
 | 3 cores, offered only 70,000 | 2bcbde9 | 4 | 50,200 |
+| 3 cores, patience capped at 1.3 s instead of 4, which had let partitions cost over 2 s | 9d4a2c9 | 4 | 44,800 |
 | 8 cores, 256 MB heaps | f86e8cb | out of memory | 0 |
 | 8 cores, 512 MB heaps | both changes | 4 | 72,100 |
 

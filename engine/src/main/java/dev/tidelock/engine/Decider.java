@@ -282,7 +282,7 @@ final class Decider {
                 cut(round, 0);
             } else if (round.reservesRoom
                     && round.yetToVote.stream()
-                            .anyMatch(piece -> ageNanos > PATIENCE_NANOS + 2 * piece.usualVoteNanos)) {
+                            .anyMatch(piece -> ageNanos > PATIENCE_NANOS + piece.voteAllowanceNanos())) {
                 context.count(Counter.OVERDUE_ROUNDS);
                 round.overdue = true;
                 round.yetToVote.forEach(piece -> piece.overdueRounds++);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Piece {
     private static final long FIRST_VOTE_GUESS_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final long FIRST_VOTE_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(260);
+
     final Fragment fragment;
 
     /** Shards from the leader that sees it to the fragment, both included. */
@@ -26,6 +28,7 @@ final class Piece {
     int overdueRounds;
 
     long usualVoteNanos = FIRST_VOTE_GUESS_NANOS;
+    private boolean hasVoted;
     private @Nullable ByteString sketch;
 
     Piece(Fragment fragment, List<Integer> route, @Nullable ByteString sketch) {
@@ -49,7 +52,13 @@ final class Piece {
         return sketch;
     }
 
+    /** How long its vote may take beyond the decider's patience. The first runs cold code, and is given longer. */
+    long voteAllowanceNanos() {
+        return hasVoted ? 2 * usualVoteNanos : FIRST_VOTE_ALLOWANCE_NANOS;
+    }
+
     void noteVote(long tookNanos) {
+        hasVoted = true;
         usualVoteNanos += (tookNanos - usualVoteNanos) / 8;
     }
 }

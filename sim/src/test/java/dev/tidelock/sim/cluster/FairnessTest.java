@@ -113,7 +113,7 @@ class FairnessTest {
         Service out = cluster.open("out");
         cluster.hostOf("a").delayed = true;
         out.take();
-        cluster.run(200);
+        cluster.run(400);
         cluster.hostOf("a").delayed = false;
         cluster.run(100);
         out.take();
