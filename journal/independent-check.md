@@ -80,6 +80,18 @@ Found:
 One expectation was changed. A `put` that reuses a `seq` with another value exits with 2 since 5374939, and the probe at 4665d2f
 expected 1. The interface calls this an error and not a refusal, after which a client would go on with the next `seq`, so 2 is right.
 
+## After the fixes for findings 8 and 9
+
+Finding 8 was a late first vote (`negotiation.md`), and 9 the patience of up to 4 s, now 1.3. The checker was not changed for these runs.
+
+| Commit, seed | Requests | Longest wait | Exit | Why |
+|---|---|---|---|---|
+| e32f62f, 1527, before the fixes | 392,627 | 1.68 s | 1 | The order of writers, as in finding 8. |
+| 9d4a2c9, 6 | 414,003 | 1.80 s | 1 | No promise was broken, but the checker missed one of its 30 planted errors: an item that vanishes at a `lossy`. |
+| 41fed83, 7 | 393,881 | 1.67 s | 0 | |
+
+Each had 18 faults. The longest waits all follow a server or site that can send but not hear.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on
