@@ -53,8 +53,8 @@ final class Inspection {
             for (ClientLane lane : port.lanes()) {
                 Ledger ledger = lane.ledger;
                 clients.add(new PartReport.ClientReport(
-                        ledger.client(), ledger.done(), ledger.nextSeq(), lane.waiting(), ledger.keptBytes()));
-                waiting += lane.waiting();
+                        ledger.client(), ledger.done(), ledger.nextSeq(), lane.arrived(), ledger.keptBytes()));
+                waiting += lane.arrived();
             }
         }
         int capacity = end instanceof BufferEnd buffered ? buffered.buffer.capacity() : 0;

@@ -16,6 +16,9 @@ final class PortSession implements Session {
     /** This session and no other, which is who waits for nearly every request. */
     final List<PortSession> alone = List.of(this);
 
+    /** Stands for each take that only this session waits for, without a timeout. */
+    final Request plainTake = Request.shared(alone);
+
     private final Context context;
     private final Caller caller;
 
@@ -70,7 +73,7 @@ final class PortSession implements Session {
     @Override
     public void recall(long seq) {
         if (lane != null) {
-            lane.recall(this, seq);
+            Admission.recall(lane.ledger, this, seq);
         }
     }
 
@@ -85,7 +88,7 @@ final class PortSession implements Session {
     public void cancel() {
         ClientLane open = lane;
         if (open != null) {
-            open.requestsOf(this, lowestSeq, highestSeq).forEach(request -> open.expire(this, request));
+            open.waiting.of(this, lowestSeq, highestSeq).forEach(request -> open.timeouts.expire(this, request));
         }
     }
 
@@ -175,7 +178,8 @@ final class PortSession implements Session {
             String expected = kind == End.Kind.PUT ? "an output: take from it" : "an input: put to it";
             reject(seq, Problem.WRONG_DIRECTION, "the port " + lane.end.definition.name() + " is " + expected);
         } else {
-            lane.request(
+            Admission.request(
+                    lane,
                     this,
                     seq,
                     value,
@@ -193,6 +197,6 @@ final class PortSession implements Session {
     }
 
     private void withdrawAll(ClientLane open) {
-        open.requestsOf(this, lowestSeq, highestSeq).forEach(request -> open.withdraw(this, request));
+        open.waiting.of(this, lowestSeq, highestSeq).forEach(request -> open.withdraw(this, request));
     }
 }

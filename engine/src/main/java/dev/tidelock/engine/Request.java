@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An operation that is not settled, with the sessions that wait for its answer. */
 final class Request {
+    private static final long ANY_SEQ = -1;
+
     final long seq;
 
     /** Of a put's value; 0 for a take. */
@@ -24,6 +26,23 @@ final class Request {
     Request(long seq, long fingerprint) {
         this.seq = seq;
         this.fingerprint = fingerprint;
+    }
+
+    /** A take that stands for many, and so never changes. */
+    static Request shared(List<PortSession> sessions) {
+        Request request = new Request(ANY_SEQ, 0);
+        request.sessions = sessions;
+        return request;
+    }
+
+    boolean isShared() {
+        return seq == ANY_SEQ;
+    }
+
+    Request copyFor(long ownSeq) {
+        Request copy = new Request(ownSeq, fingerprint);
+        copy.sessions = sessions;
+        return copy;
     }
 
     List<PortSession> sessions() {

@@ -13,6 +13,9 @@ public final class Value {
 
     private final ByteString bytes;
     private final boolean opaque;
+
+    // Asked for long after the bytes have left the processor's cache.
+    private final int size;
     // Both caches are racy but idempotent, like the hash of a String.
     private long fingerprint;
     private @Nullable Object decoded;
@@ -20,6 +23,7 @@ public final class Value {
     public Value(ByteString bytes, boolean opaque) {
         this.bytes = bytes;
         this.opaque = opaque;
+        this.size = bytes.size();
     }
 
     /** Wraps text that the caller knows to be valid JSON. */
@@ -37,7 +41,7 @@ public final class Value {
     }
 
     public int size() {
-        return bytes.size();
+        return size;
     }
 
     /** A hash of the content that is never 0. It is stored, so it must not change between releases. */

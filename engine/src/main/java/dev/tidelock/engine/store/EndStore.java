@@ -83,8 +83,8 @@ public final class EndStore {
         }
     }
 
-    void add(Ledger ledger) {
-        checkState(ledgers.put(ledger.lane(), ledger) == null, "lane %s is taken", ledger.lane());
+    void add(int lane, String client, long done) {
+        checkState(ledgers.put(lane, new Ledger(index, lane, client, done)) == null, "lane %s is taken", lane);
     }
 
     void forget(int lane) {

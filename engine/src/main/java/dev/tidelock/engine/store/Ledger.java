@@ -1,20 +1,41 @@
 package dev.tidelock.engine.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
 
-/** One client's kept outcomes at one port. */
+/**
+ * One client's kept outcomes at one port. They lie in pages, because an object for each would be most of what the
+ * collector has to copy.
+ */
 public final class Ledger {
+    private static final int PAGE_OUTCOMES = 16;
+
+    private static final class Page {
+        /** Each outcome's step, and then its fingerprint. */
+        final long[] numbers = new long[2 * PAGE_OUTCOMES];
+
+        /** Nothing for a put, a take's {@link Value}, or the whole {@link Effect.Use} of a refusal. */
+        final @Nullable Object[] contents = new Object[PAGE_OUTCOMES];
+    }
+
+    private final int end;
     private final int lane;
     private final String client;
-    private final Ring<Effect.Use> outcomes;
+    private final Ring<Page> pages;
+    private long done;
+    private long nextSeq;
     private long keptBytes;
 
-    Ledger(int lane, String client, long done) {
+    Ledger(int end, int lane, String client, long done) {
+        this.end = end;
         this.lane = lane;
         this.client = client;
-        this.outcomes = new Ring<>(done + 1);
+        this.done = done;
+        this.nextSeq = done + 1;
+        this.pages = new Ring<>(nextSeq / PAGE_OUTCOMES);
     }
 
     public int lane() {
@@ -26,16 +47,23 @@ public final class Ledger {
     }
 
     public long done() {
-        return outcomes.start() - 1;
+        return done;
     }
 
     /** The first operation that is not settled. */
     public long nextSeq() {
-        return outcomes.end();
+        return nextSeq;
     }
 
     public Effect.Use outcome(long seq) {
-        return outcomes.at(seq);
+        checkArgument(seq > done && seq < nextSeq, "outcome %s is not kept", seq);
+        Page page = pageOf(seq);
+        int place = placeOf(seq);
+        Object content = page.contents[place];
+        return content instanceof Effect.Use refusal
+                ? refusal
+                : new Effect.Use(
+                        end, lane, page.numbers[2 * place], page.numbers[2 * place + 1], (Value) content, null);
     }
 
     public long keptBytes() {
@@ -44,27 +72,49 @@ public final class Ledger {
 
     long keptItems() {
         long items = 0;
-        for (long seq = outcomes.start(); seq < outcomes.end(); seq++) {
+        for (long seq = done + 1; seq < nextSeq; seq++) {
             items += outcome(seq).value() == null ? 0 : 1;
         }
         return items;
     }
 
     void settle(Effect.Use outcome) {
-        outcomes.add(outcome);
-        keptBytes += bytes(outcome);
-    }
-
-    void forgetThrough(long done) {
-        checkState(done < nextSeq(), "done %s passes the unsettled operation %s", done, nextSeq());
-        for (long seq = outcomes.start(); seq <= done; seq++) {
-            keptBytes -= bytes(outcome(seq));
+        if (pages.end() == nextSeq / PAGE_OUTCOMES) {
+            pages.add(new Page());
         }
-        outcomes.dropBefore(done + 1);
+        Page page = pageOf(nextSeq);
+        int place = placeOf(nextSeq++);
+        page.numbers[2 * place] = outcome.step();
+        page.numbers[2 * place + 1] = outcome.fingerprint();
+        page.contents[place] = outcome.refusal() == null ? outcome.value() : outcome;
+        keptBytes += bytes(page.contents[place]);
     }
 
-    private static int bytes(Effect.Use outcome) {
-        Value value = outcome.value();
-        return value == null ? 0 : value.size();
+    void forgetThrough(long lastSeq) {
+        checkState(lastSeq < nextSeq, "done %s passes the unsettled operation %s", lastSeq, nextSeq);
+        while (done < lastSeq) {
+            @Nullable Object[] contents = pageOf(++done).contents;
+            keptBytes -= bytes(contents[placeOf(done)]);
+            contents[placeOf(done)] = null;
+        }
+        long firstPage = (done + 1) / PAGE_OUTCOMES;
+        if (done + 1 == nextSeq) {
+            pages.restart(firstPage);
+        } else {
+            pages.dropBefore(firstPage);
+        }
+    }
+
+    private Page pageOf(long seq) {
+        return pages.at(seq / PAGE_OUTCOMES);
+    }
+
+    private static int placeOf(long seq) {
+        return (int) (seq % PAGE_OUTCOMES);
+    }
+
+    private static int bytes(@Nullable Object content) {
+        Object item = content instanceof Effect.Use refusal ? refusal.value() : content;
+        return item instanceof Value value ? value.size() : 0;
     }
 }

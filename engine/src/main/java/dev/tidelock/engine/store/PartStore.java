@@ -88,7 +88,7 @@ public final class PartStore {
             case Effect.Commit commit -> commits.put(commit.round(), commit);
             case Effect.Settle settle -> commits.remove(settle.round());
             case Effect.Mark mark -> marks.put(Decider.of(mark.round()), mark.round());
-            case Effect.AddClient add -> ends.get(add.end()).add(new Ledger(add.lane(), add.name(), add.done()));
+            case Effect.AddClient add -> ends.get(add.end()).add(add.lane(), add.name(), add.done());
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Orphan orphan -> orphans.add(orphan);
