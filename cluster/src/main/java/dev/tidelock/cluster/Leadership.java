@@ -27,6 +27,12 @@ public interface Leadership {
      */
     void afterBatch(Runnable action);
 
+    /** From the engine's thread only: how long answers that nobody is blocked on may wait for more to join them. */
+    long gatheringNanos();
+
+    /** Like {@link #afterBatch}, but {@code action} waits for up to {@link #gatheringNanos}. */
+    void afterGathering(Runnable action);
+
     /**
      * Runs {@code action} once the term has ended and no task or callback will run any more; at once if that is so
      * already.

@@ -25,6 +25,12 @@ public interface Engine {
     /** Fires what can fire, and returns what the host must do. */
     Turn turn(long nowNanos);
 
+    /**
+     * Part of a turn, for a host that spaces its records: it takes in frames and sends what is ready, but fires nothing
+     * and returns no record. The rest is left for the next {@link #turn}.
+     */
+    Turn relay(long nowNanos);
+
     /** When the next turn is due if no input arrives. It may lie in the past. */
     long nextTurnNanos();
 

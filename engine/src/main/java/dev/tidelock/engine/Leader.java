@@ -50,9 +50,7 @@ final class Leader implements Engine {
 
     @Override
     public Turn turn(long nowNanos) {
-        context.nowNanos = nowNanos;
-        context.timers.start(nowNanos);
-        context.links.deliver(nowNanos);
+        listen(nowNanos);
         context.timers.runDue(nowNanos);
         for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
             context.firing.remove().run();
@@ -61,14 +59,16 @@ final class Leader implements Engine {
             }
         }
         drain(context.sweeping);
-        drain(context.reporting);
-        drain(context.closing);
-        context.timers.start(nowNanos);
-        List<Turn.Frame> frames = new ArrayList<>();
-        context.links.flush(nowNanos, (shard, bytes) -> frames.add(new Turn.Frame(shard, bytes)));
+        List<Turn.Frame> frames = speak(nowNanos);
         return context.recordDueNanos() <= nowNanos
                 ? new Result(frames, context.journal.finishRecord(), context.takeAfterCommit())
                 : new Result(frames, null, List.of());
+    }
+
+    @Override
+    public Turn relay(long nowNanos) {
+        listen(nowNanos);
+        return new Result(speak(nowNanos), null, List.of());
     }
 
     @Override
@@ -80,6 +80,21 @@ final class Leader implements Engine {
     @Override
     public Admin admin() {
         return parts;
+    }
+
+    private void listen(long nowNanos) {
+        context.nowNanos = nowNanos;
+        context.timers.start(nowNanos);
+        context.links.deliver(nowNanos);
+    }
+
+    private List<Turn.Frame> speak(long nowNanos) {
+        drain(context.reporting);
+        drain(context.closing);
+        context.timers.start(nowNanos);
+        List<Turn.Frame> frames = new ArrayList<>();
+        context.links.flush(nowNanos, (shard, bytes) -> frames.add(new Turn.Frame(shard, bytes)));
+        return frames;
     }
 
     private static void drain(Deque<Runnable> queue) {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,35 @@ class PortStreamTest {
                     .containsExactly(List.of(11L, 12L), List.of(13L), List.of(15L));
             assertThat(response.getNotCompleted(0).getRefused()).isEqualTo("timeout");
             assertThat(response.getDoneSaved()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aReaderWithTakesToSpareGetsSeveralCommitsInOneResponse() throws Exception {
+        try (RawStream stream = openWithTakes(100)) {
+            answerTakes(1, 3);
+            shard.endGathering();
+            assertThat(stream.next().getCompleted(0).getStepsList()).containsExactly(1L, 2L, 3L);
+        }
+    }
+
+    @Test
+    void aReaderThatIsRunningOutOfTakesIsAnsweredAtOnce() throws Exception {
+        try (RawStream stream = openWithTakes(6)) {
+            answerTakes(1, 3);
+            assertThat(stream.next().getCompleted(0).getStepsList()).containsExactly(1L, 2L);
+            assertThat(stream.next().getCompleted(0).getStepsList()).containsExactly(3L);
+        }
+    }
+
+    @Test
+    void aRefusalDoesNotWaitForMoreAnswers() throws Exception {
+        try (RawStream stream = openWithTakes(100)) {
+            answerTakes(1, 1);
+            shard.answer(caller -> caller.refused(2, "timeout"));
+            Response response = stream.next();
+            assertThat(response.getCompleted(0).getStepsList()).containsExactly(1L);
+            assertThat(response.getNotCompleted(0).getSeq()).isEqualTo(2);
         }
     }
 
@@ -198,6 +228,19 @@ class PortStreamTest {
             }
             assertThat(shard.next()).isEqualTo("take 8");
         }
+    }
+
+    private RawStream openWithTakes(int takes) throws InterruptedException {
+        RawStream stream = open("orders/out");
+        stream.send(RawStream.takes(1, takes));
+        assertThat(shard.next()).isEqualTo("take 1");
+        return stream;
+    }
+
+    /** Each in a batch of its own. */
+    private void answerTakes(long firstSeq, long lastSeq) {
+        LongStream.rangeClosed(firstSeq, lastSeq)
+                .forEach(seq -> shard.answer(caller -> caller.completed(seq, seq, false, Value.json("1"))));
     }
 
     private void answerWithLargest(int takes) {

@@ -26,6 +26,7 @@ final class StubShard implements Leadership, Engine {
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
     private final List<Runnable> afterBatch = new ArrayList<>();
+    private final List<Runnable> afterGathering = new ArrayList<>();
     private final List<Caller> callers = new ArrayList<>();
     private final CompletableFuture<Boolean> end = new CompletableFuture<>();
     private volatile CompletableFuture<Boolean> room = CompletableFuture.completedFuture(true);
@@ -38,6 +39,14 @@ final class StubShard implements Leadership, Engine {
     /** Speaks to the newest session, in one batch of callbacks. */
     void answer(Consumer<Caller> answers) {
         submit(0, _ -> answers.accept(callers.getLast()));
+    }
+
+    /** Answers gather until this is called. */
+    void endGathering() {
+        submit(0, _ -> {
+            afterBatch.addAll(afterGathering);
+            afterGathering.clear();
+        });
     }
 
     void fill() {
@@ -87,6 +96,16 @@ final class StubShard implements Leadership, Engine {
     @Override
     public void afterBatch(Runnable action) {
         afterBatch.add(action);
+    }
+
+    @Override
+    public long gatheringNanos() {
+        return TimeUnit.HOURS.toNanos(1);
+    }
+
+    @Override
+    public void afterGathering(Runnable action) {
+        afterGathering.add(action);
     }
 
     @Override
@@ -144,6 +163,11 @@ final class StubShard implements Leadership, Engine {
 
     @Override
     public Turn turn(long nowNanos) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Turn relay(long nowNanos) {
         throw new UnsupportedOperationException();
     }
 

@@ -7,15 +7,9 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.replication.Group;
-import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -24,13 +18,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a shard's engine for one term, on a thread of its own: inputs, a turn, its frames and record, its commit. While
- * that thread sleeps, the network thread that brings a small frame takes the turn itself, so a relay wakes nobody.
+ * Runs a shard's engine for one term, on a thread of its own. While that thread sleeps, the network thread that brings
+ * a small frame takes the turn itself, so a relay wakes nobody.
  */
 public final class EngineHost implements Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
     private static final long CLOCK_ORIGIN = System.nanoTime();
-    private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
     /** A server has four copies of shards' items: its leader's two, and two others'. Together they get a third. */
     private static final int HEAP_SHARES = 12;
 
@@ -49,38 +42,27 @@ public final class EngineHost implements Leadership {
         void broke(EngineHost host);
     }
 
-    private record Appended(Turn turn, int bytes, long atNanos) {}
-
     private final int shard;
     private final long term;
-    private final Engine engine;
     private final Surroundings surroundings;
     private final Tally tally;
     private final Thread thread;
     private final Inbox inbox = new Inbox();
-    private final Queue<Appended> committed = new ConcurrentLinkedQueue<>();
+    private final EndActions endActions = new EndActions();
+    private final ReentrantLock turning = new ReentrantLock();
     private volatile boolean ended;
     private volatile boolean wakeOnInput;
-    private final ReentrantLock turning = new ReentrantLock();
-
-    // Guarded by endActions.
-    private final Set<Runnable> endActions = new LinkedHashSet<>();
-    private boolean finished;
+    private volatile boolean relayDue;
 
     // Guarded by turning.
     private final Map<String, Long> fences;
-    private final Queue<Runnable> afterBatch = new ArrayDeque<>();
-    private final Pacing pacing = new Pacing();
-    private int uncommittedRecords;
-    private long uncommittedBytes;
+    private final Turns turns;
+    /** Zero unless the engine's thread sleeps. */
     private long sleepsUntilNanos;
-    /** Whether the engine may have had input that did not come through the inbox. */
-    private boolean stirred = true;
 
     EngineHost(int shard, long term, Engine engine, Map<String, Long> fences, Surroundings surroundings, Tally tally) {
         this.shard = shard;
         this.term = term;
-        this.engine = engine;
         engine.admin()
                 .limitStoredBytes(Math.max(
                         Limits.KEPT_BYTES + Limits.KEPT_BYTES / 4,
@@ -88,6 +70,7 @@ public final class EngineHost implements Leadership {
         this.fences = new HashMap<>(fences);
         this.surroundings = surroundings;
         this.tally = tally;
+        turns = new Turns(engine, term, inbox, tally, frame -> surroundings.send(term, frame), this::recordEnded);
         thread = Thread.ofPlatform().name("shard-" + shard).daemon().unstarted(this::run);
     }
 
@@ -128,7 +111,10 @@ public final class EngineHost implements Leadership {
             return false;
         }
         inbox.add(bytes, task);
-        wake();
+        if (wakeOnInput) {
+            wakeOnInput = false;
+            LockSupport.unpark(thread);
+        }
         return true;
     }
 
@@ -137,35 +123,44 @@ public final class EngineHost implements Leadership {
             tally.framesDropped.increment();
         } else if (!ended) {
             inbox.add(frame.size(), receiver -> receiver.receive(frame));
+            relayDue = true;
             if (inbox.bytes() > SMALL_FRAME_BYTES || !turnHere()) {
-                wake();
+                LockSupport.unpark(thread);
             }
-        }
-    }
-
-    private void wake() {
-        if (wakeOnInput) {
-            wakeOnInput = false;
-            LockSupport.unpark(thread);
         }
     }
 
     /** Returns whether the engine's thread can sleep on. */
     private boolean turnHere() {
-        if (!wakeOnInput || !turning.tryLock()) {
+        if (!turning.tryLock()) {
             return false;
         }
         try {
-            if (ended || uncommittedRecords > 0 || nowNanos() < pacing.nextTurnNanos(0)) {
+            if (ended || sleepsUntilNanos == 0) {
                 return false;
             }
-            turn(surroundings.group());
-            return !stirred && inbox.isEmpty() && engine.nextTurnNanos() >= sleepsUntilNanos;
+            // With no record outstanding, the log has room and cannot block this thread.
+            if (!turns.awaitsCommit() && turns.allowedNanos() <= nowNanos()) {
+                relayDue = false;
+                turns.take(surroundings.group());
+            } else {
+                relayDue = false;
+                turns.relay();
+            }
+            return turns.dueNanos() >= sleepsUntilNanos;
         } catch (RuntimeException | Error e) {
             broke(e);
             return false;
         } finally {
             turning.unlock();
+        }
+    }
+
+    private void recordEnded(boolean saved) {
+        if (saved) {
+            LockSupport.unpark(thread);
+        } else {
+            end();
         }
     }
 
@@ -204,23 +199,22 @@ public final class EngineHost implements Leadership {
 
     @Override
     public void afterBatch(Runnable action) {
-        afterBatch.add(action);
+        turns.afterBatch(action);
+    }
+
+    @Override
+    public long gatheringNanos() {
+        return turns.gatheringNanos();
+    }
+
+    @Override
+    public void afterGathering(Runnable action) {
+        turns.afterGathering(action);
     }
 
     @Override
     public Runnable onEnd(Runnable action) {
-        synchronized (endActions) {
-            if (!finished) {
-                endActions.add(action);
-                return () -> {
-                    synchronized (endActions) {
-                        endActions.remove(action);
-                    }
-                };
-            }
-        }
-        action.run();
-        return () -> {};
+        return endActions.add(action);
     }
 
     private void run() {
@@ -230,7 +224,8 @@ public final class EngineHost implements Leadership {
         } catch (RuntimeException | Error e) {
             broke(e);
         } finally {
-            finish();
+            endActions.runAll(shard);
+            inbox.close();
             turning.unlock();
         }
     }
@@ -249,104 +244,36 @@ public final class EngineHost implements Leadership {
 
     private void serve(Group group) {
         while (!ended) {
-            stirred |= answerCommitted();
+            // A commit releases votes and decisions.
+            boolean committed = turns.answer();
             long now = nowNanos();
-            long allowed = pacing.nextTurnNanos(uncommittedRecords);
-            if (uncommittedBytes >= MAX_UNCOMMITTED_BYTES || !group.hasRoom()) {
+            if (!turns.hasRoom(group)) {
                 LockSupport.parkNanos(NO_ROOM_SLEEP_NANOS);
-            } else if (now < allowed) {
-                LockSupport.parkNanos(allowed - now);
-            } else if (stirred || !inbox.isEmpty() || engine.nextTurnNanos() <= now) {
-                turn(group);
+            } else if (turns.allowedNanos() <= now && turns.wantedNanos() <= now) {
+                relayDue = false;
+                turns.take(group);
+            } else if (committed || relayDue) {
+                relayDue = false;
+                turns.relay();
             } else {
                 sleep(now);
             }
         }
-        answerCommitted();
+        turns.answer();
     }
 
     private void sleep(long now) {
-        sleepsUntilNanos = Math.min(engine.nextTurnNanos(), now + MAX_SLEEP_NANOS);
-        long sleepNanos = sleepsUntilNanos - now;
-        // Set before the last look at the inbox, so that an input either is seen or wakes the thread.
+        // Set before the look at the inbox, so that an input either is seen or wakes the thread.
         wakeOnInput = true;
+        sleepsUntilNanos = Math.min(turns.dueNanos(), now + MAX_SLEEP_NANOS);
+        if (sleepsUntilNanos <= turns.allowedNanos()) {
+            wakeOnInput = false;
+        }
+        long sleepNanos = sleepsUntilNanos - now;
         turning.unlock();
-        if (inbox.isEmpty()) {
-            LockSupport.parkNanos(sleepNanos);
-        }
+        LockSupport.parkNanos(sleepNanos);
         turning.lock();
+        sleepsUntilNanos = 0;
         wakeOnInput = false;
-    }
-
-    private void turn(Group group) {
-        long began = nowNanos();
-        int inputs = inbox.runBatch(engine);
-        Turn turn = engine.turn(nowNanos());
-        List<Turn.Frame> frames = turn.frames();
-        for (Turn.Frame frame : frames) {
-            surroundings.send(term, frame);
-        }
-        ByteString record = turn.record();
-        if (record != null) {
-            append(group, new Appended(turn, record.size(), nowNanos()), record);
-        }
-        pacing.turned(began, inputs, record != null);
-        stirred = runAfterBatch();
-        tally.framesSent.add(frames.size());
-        tally.turnNanos.add(nowNanos() - began);
-    }
-
-    private void append(Group group, Appended appended, ByteString record) {
-        uncommittedRecords++;
-        uncommittedBytes += appended.bytes();
-        tally.records.increment();
-        tally.recordBytes.add(appended.bytes());
-        group.append(term, ShardMachine.engineRecord(record), saved -> {
-            if (saved) {
-                committed.add(appended);
-                LockSupport.unpark(thread);
-            } else {
-                end();
-            }
-        });
-    }
-
-    private boolean answerCommitted() {
-        boolean any = false;
-        for (Appended appended; (appended = committed.poll()) != null; any = true) {
-            uncommittedRecords--;
-            uncommittedBytes -= appended.bytes();
-            long tookNanos = nowNanos() - appended.atNanos();
-            pacing.committed(tookNanos);
-            tally.commitNanos.add(tookNanos);
-            appended.turn().onCommit();
-        }
-        runAfterBatch();
-        return any;
-    }
-
-    private boolean runAfterBatch() {
-        boolean any = false;
-        for (Runnable action; (action = afterBatch.poll()) != null; any = true) {
-            action.run();
-        }
-        return any;
-    }
-
-    private void finish() {
-        List<Runnable> actions;
-        synchronized (endActions) {
-            finished = true;
-            actions = List.copyOf(endActions);
-            endActions.clear();
-        }
-        for (Runnable action : actions) {
-            try {
-                action.run();
-            } catch (RuntimeException e) {
-                LOG.error("An action at the end of shard {}'s term failed", shard, e);
-            }
-        }
-        inbox.close();
     }
 }

@@ -16,18 +16,25 @@ final class Pacing {
 
     private static final long BUSY_GAP_NANOS = 2_000_000;
     static final long MAX_GAP_NANOS = 5_000_000;
+    private static final long MAX_GATHERING_NANOS = 20_000_000;
 
     private double load;
     private long loadAtNanos;
     private long commitNanos;
     private long outputAtNanos = Long.MIN_VALUE / 2;
 
-    void turned(long nowNanos, int inputs, boolean output) {
+    void received(long nowNanos, int inputs) {
         load = load * Math.exp((loadAtNanos - nowNanos) / WINDOW_NANOS) + inputs;
         loadAtNanos = nowNanos;
-        if (output) {
-            outputAtNanos = nowNanos;
-        }
+    }
+
+    void logged(long nowNanos) {
+        outputAtNanos = nowNanos;
+    }
+
+    /** How long answers that nobody is blocked on may gather: a bounded share of a wait that is long anyway. */
+    long gatheringNanos() {
+        return Math.min(2 * commitNanos, MAX_GATHERING_NANOS);
     }
 
     void committed(long tookNanos) {

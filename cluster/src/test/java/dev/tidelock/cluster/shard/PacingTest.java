@@ -41,7 +41,8 @@ class PacingTest {
         long now = startNanos;
         for (int i = 0; i < 100; i++) {
             now += everyMillis * MILLISECOND;
-            pacing.turned(now, inputs, true);
+            pacing.received(now, inputs);
+            pacing.logged(now);
         }
         return now;
     }

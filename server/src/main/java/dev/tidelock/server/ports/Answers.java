@@ -25,6 +25,12 @@ final class Answers implements Caller {
 
     private static final int BYTES_PER_ANSWER = 32;
 
+    /** From this size on, a response's cost is in its bytes, and waiting for more saves nothing. */
+    private static final int GATHERED_BYTES = 64 << 10;
+
+    /** A reader's answers wait only while it has this many takes left for each of them. */
+    private static final int SPARE_TAKES_PER_ANSWER = 4;
+
     private final Leadership leadership;
     private final Metrics.Outcomes outcomes;
     private final List<String> fallbacks;
@@ -35,6 +41,12 @@ final class Answers implements Caller {
     private int responseBytes;
     private Completed.@Nullable Builder run;
     private boolean flushDue;
+    private boolean gathering;
+    private boolean urgent;
+    private int gatheredTakes;
+    private long lastTakeAsked;
+    private long lastAnswered;
+    private long sentAtNanos = System.nanoTime() - Long.MAX_VALUE / 2;
     private boolean failed;
     // A saved `done` rides on the next response. It gets one of its own only if a ping waits for it.
     private long doneSaved;
@@ -58,6 +70,7 @@ final class Answers implements Caller {
     /** Notes a batch that is about to reach the engine. */
     void expect(Batch batch, long arrivedNanos) {
         doneAsked = Math.max(doneAsked, batch.request().getDone());
+        lastTakeAsked = Math.max(lastTakeAsked, batch.lastTakeSeq());
         if (batch.request().getPing()) {
             doneAwaited = doneAsked;
             reportAwaitedDone();
@@ -70,7 +83,7 @@ final class Answers implements Caller {
 
     @Override
     public void opened(Operation operation, long nextSeq, long done) {
-        response(0)
+        urgentResponse(0)
                 .setOpened(Opened.newBuilder()
                         .setIsPutPort(operation == Operation.PUT)
                         .setNextSeq(nextSeq)
@@ -80,7 +93,9 @@ final class Answers implements Caller {
 
     @Override
     public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
-        Response.Builder current = response(value == null ? 0 : value.size());
+        Response.Builder current = value == null ? urgentResponse(0) : response(value.size());
+        gatheredTakes++;
+        lastAnswered = seq;
         boolean opaque = value != null && value.opaque();
         Completed.Builder open = run;
         if (open == null
@@ -133,22 +148,28 @@ final class Answers implements Caller {
 
     @Override
     public void failed(Problem problem, String message) {
-        response(0).setError(failure(problem).error(message));
+        urgentResponse(0).setError(failure(problem).error(message));
         failed = true;
     }
 
     private void reportAwaitedDone() {
         if (doneReported < doneAwaited && doneReported < doneSaved) {
-            var _ = response(0);
+            var _ = urgentResponse(0);
         }
     }
 
     private void notCompleted(long seq, String text, NotCompleted.Builder outcome) {
         // A character takes up to three bytes.
-        response(3 * text.length()).addNotCompleted(outcome.setSeq(seq));
+        urgentResponse(3 * text.length()).addNotCompleted(outcome.setSeq(seq));
         if (seq == timedSeq) {
             timedSeq = 0;
         }
+    }
+
+    private Response.Builder urgentResponse(int bytes) {
+        Response.Builder current = response(bytes);
+        urgent = true;
+        return current;
     }
 
     /** The response being gathered, which has room for an answer of that size. */
@@ -177,7 +198,23 @@ final class Answers implements Caller {
 
     private void flush() {
         flushDue = false;
-        send();
+        if (!mayGather()) {
+            send();
+        } else if (!gathering) {
+            gathering = true;
+            leadership.afterGathering(() -> {
+                gathering = false;
+                send();
+            });
+        }
+    }
+
+    /** A message costs far more than an item, so a reader in full flow gets fewer and larger ones. */
+    private boolean mayGather() {
+        return !urgent
+                && responseBytes < GATHERED_BYTES
+                && lastTakeAsked - lastAnswered >= (long) SPARE_TAKES_PER_ANSWER * gatheredTakes
+                && System.nanoTime() - sentAtNanos < leadership.gatheringNanos();
     }
 
     private void send() {
@@ -192,6 +229,9 @@ final class Answers implements Caller {
         }
         response = null;
         responseBytes = 0;
+        gatheredTakes = 0;
+        urgent = false;
+        sentAtNanos = System.nanoTime();
         sink.accept(gathered.build());
     }
 

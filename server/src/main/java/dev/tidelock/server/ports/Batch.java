@@ -102,6 +102,14 @@ public final class Batch {
         return request.getTakesCount() > 0 ? request.getTakes(0).getFirstSeq() : 0;
     }
 
+    /** The last take's seq, or 0 if there is none. */
+    long lastTakeSeq() {
+        return request.getTakesList().stream()
+                .mapToLong(run -> run.getFirstSeq() + run.getCount() - 1)
+                .max()
+                .orElse(0);
+    }
+
     /** Whether the shard has anything to do: a bare ping is none of its business. */
     public boolean isEmpty() {
         return firstSeq() == 0

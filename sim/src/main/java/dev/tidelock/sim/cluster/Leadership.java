@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 
 /** One term of a shard: the real engine, hosted over a model of the log. */
 final class Leadership {
+    private static final int TURNS_FOR_EACH_RELAY = 3;
     private static final int TURNS_BETWEEN_COMPARISONS = 50;
 
     private final Shard shard;
@@ -148,7 +149,10 @@ final class Leadership {
             inbox.remove().run();
         }
         if (!ended) {
-            perform(engine.turn(clock.nanos()));
+            perform(
+                    random.nextInt(TURNS_FOR_EACH_RELAY) == 0
+                            ? engine.relay(clock.nanos())
+                            : engine.turn(clock.nanos()));
             wakeAt(Math.max(engine.nextTurnNanos(), clock.nanos() + Clock.MILLISECOND / 10));
         }
     }

@@ -1,0 +1,151 @@
+package dev.tidelock.cluster.shard;
+
+import static dev.tidelock.cluster.shard.EngineHost.nowNanos;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.replication.Group;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/** Takes an engine's turns: inputs, frames, the record and its commit. One thread at a time may call it. */
+final class Turns {
+    private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+
+    private record Appended(Turn turn, int bytes, long atNanos) {}
+
+    private final Engine engine;
+    private final long term;
+    private final Inbox inbox;
+    private final Tally tally;
+    private final Consumer<Turn.Frame> send;
+    private final Group.Completion onOutcome;
+    private final Queue<Appended> committed = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> afterBatch = new ArrayDeque<>();
+    private final Queue<Runnable> afterGathering = new ArrayDeque<>();
+    private final Pacing pacing = new Pacing();
+    private long gatheredAtNanos = Long.MAX_VALUE;
+    private int uncommittedRecords;
+    private long uncommittedBytes;
+
+    /** Whether the engine may have work that is not in the inbox. */
+    private boolean stirred = true;
+
+    /** @param onOutcome hears, on another thread, of each record that has committed or failed to */
+    Turns(Engine engine, long term, Inbox inbox, Tally tally, Consumer<Turn.Frame> send, Group.Completion onOutcome) {
+        this.engine = engine;
+        this.term = term;
+        this.inbox = inbox;
+        this.tally = tally;
+        this.send = send;
+        this.onOutcome = onOutcome;
+    }
+
+    void afterBatch(Runnable action) {
+        afterBatch.add(action);
+    }
+
+    long gatheringNanos() {
+        return pacing.gatheringNanos();
+    }
+
+    void afterGathering(Runnable action) {
+        afterGathering.add(action);
+        gatheredAtNanos = Math.min(gatheredAtNanos, nowNanos() + gatheringNanos());
+    }
+
+    boolean awaitsCommit() {
+        return uncommittedRecords > 0;
+    }
+
+    boolean hasRoom(Group group) {
+        return uncommittedBytes < MAX_UNCOMMITTED_BYTES && group.hasRoom();
+    }
+
+    /** No whole turn may be taken before this. */
+    long allowedNanos() {
+        return pacing.nextTurnNanos(uncommittedRecords);
+    }
+
+    /** When a whole turn has something to do, if no input arrives. */
+    long wantedNanos() {
+        return stirred || !inbox.isEmpty() ? 0 : engine.nextTurnNanos();
+    }
+
+    /** When {@link #take} or {@link #answer} is next due. */
+    long dueNanos() {
+        return Math.min(gatheredAtNanos, Math.max(allowedNanos(), wantedNanos()));
+    }
+
+    void take(Group group) {
+        long began = nowNanos();
+        pacing.received(began, inbox.runBatch(engine));
+        Turn turn = engine.turn(nowNanos());
+        sendFrames(turn);
+        ByteString record = turn.record();
+        if (record != null) {
+            append(group, new Appended(turn, record.size(), nowNanos()), record);
+            pacing.logged(began);
+        }
+        stirred = runAll(afterBatch);
+        tally.turnNanos.add(nowNanos() - began);
+    }
+
+    /** Passes messages on between two whole turns, so that the gap between records delays nothing else. */
+    void relay() {
+        long began = nowNanos();
+        pacing.received(began, inbox.runBatch(engine));
+        sendFrames(engine.relay(nowNanos()));
+        stirred |= runAll(afterBatch);
+        tally.turnNanos.add(nowNanos() - began);
+    }
+
+    /** Sends the answers that are due. Returns whether a record had committed. */
+    boolean answer() {
+        boolean any = false;
+        for (Appended appended; (appended = committed.poll()) != null; any = true) {
+            uncommittedRecords--;
+            uncommittedBytes -= appended.bytes();
+            long tookNanos = nowNanos() - appended.atNanos();
+            pacing.committed(tookNanos);
+            tally.commitNanos.add(tookNanos);
+            appended.turn().onCommit();
+        }
+        runAll(afterBatch);
+        if (gatheredAtNanos <= nowNanos()) {
+            gatheredAtNanos = Long.MAX_VALUE;
+            runAll(afterGathering);
+        }
+        stirred |= any;
+        return any;
+    }
+
+    private void sendFrames(Turn turn) {
+        turn.frames().forEach(send);
+        tally.framesSent.add(turn.frames().size());
+    }
+
+    private void append(Group group, Appended appended, ByteString record) {
+        uncommittedRecords++;
+        uncommittedBytes += appended.bytes();
+        tally.records.increment();
+        tally.recordBytes.add(appended.bytes());
+        group.append(term, ShardMachine.engineRecord(record), saved -> {
+            if (saved) {
+                committed.add(appended);
+            }
+            onOutcome.completed(saved);
+        });
+    }
+
+    private static boolean runAll(Queue<Runnable> actions) {
+        boolean any = false;
+        for (Runnable action; (action = actions.poll()) != null; any = true) {
+            action.run();
+        }
+        return any;
+    }
+}
