@@ -37,3 +37,21 @@ A thousand servers have been tried only in the placement test.
   A founder now passes it on.
 - Forgetting a removed server's address kept it from hearing that it was removed.
 - The longest stall was expected at a failure. It came at a planned handover, to a process that had never led. The handover itself took 180 ms.
+
+## A lone seed must not found twice
+
+**Problem.** A seed that was its own only seed, and lost its disk while the others were down, founded a second cluster at the same address.
+Clients then saw their connectors and outcomes gone. A backup from before the cluster grew did the same. `LoneSeedTest` showed both.
+
+To the server, that start is the same as its very first one: an empty folder, and the same command line. So it cannot both serve at once when
+alone, and grow with no change to its command line.
+
+| Option | Verdict |
+|---|---|
+| Listen for longer than the 2 s of the first release | No wait is long enough. |
+| An `init` command, or a flag for the first start | Breaks every documented start, and a flag stays in the unit file. |
+| A marker outside the data folder | It is lost with the machine, and a service may have nowhere else to write. |
+| Growth needs a command line that names others | Chosen. It costs a cluster of one a restart, which had no availability to promise. |
+
+A cluster that grew from one seed under 0.1 runs on, with a warning at each start. A lone seed with `--expect N` still founds if N - 1 servers
+with empty folders call on it while all the old ones are down; nothing tells that from a new installation.

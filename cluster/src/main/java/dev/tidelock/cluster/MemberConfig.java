@@ -28,6 +28,11 @@ public record MemberConfig(
         @Nullable InetSocketAddress proxy,
         Timing timing) {
 
+    /** Whether the settings speak of no other server. The founder may be this one under another name. */
+    public boolean standsAlone() {
+        return founders.size() == 1 && expectedServers <= 1;
+    }
+
     /**
      * How patient the server is.
      *

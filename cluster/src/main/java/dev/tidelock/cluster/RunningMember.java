@@ -88,7 +88,7 @@ final class RunningMember implements Member {
         new Regrouping(self.id(), copies, view).serve(calls);
         steward.start();
         pieces.register(steward::close);
-        follower.start(steward::found);
+        follower.start(steward::found, steward::join);
     }
 
     @Override

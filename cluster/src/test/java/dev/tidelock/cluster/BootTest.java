@@ -39,24 +39,6 @@ class BootTest {
     }
 
     @Test
-    void aLoneServerRunsAndGainsCopiesAsOthersJoin() {
-        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
-            cluster.deploy("queue", QUEUE);
-            assertThat(new TestClient(cluster, "queue", "in").put(7)).isEqualTo(TestClient.COMPLETED);
-
-            cluster.start("b1", "c1");
-            Status.Reply status = cluster.awaitWhole();
-            assertThat(status.catalog().copies()).hasSize(3);
-            assertThat(status.shards())
-                    .hasSize(3)
-                    .allMatch(shard -> shard.copies().size() == 3);
-
-            cluster.crash("a1");
-            assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("7");
-        }
-    }
-
-    @Test
     void aClusterIsNotReadyBeforeItsExpectedServersJoin() {
         try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1", "a2")) {
             cluster.start("a1", "b1");

@@ -37,10 +37,10 @@ final class TestCluster implements AutoCloseable {
 
     private final Path directory;
     private final MemberConfig.Timing timing;
-    private final int expected;
-    private final List<String> founders;
     private final Map<String, Integer> ports = new LinkedHashMap<>();
     private final Map<String, RunningMember> running = new ConcurrentSkipListMap<>();
+    private int expected;
+    private List<String> founders;
 
     /** Starts nothing yet. The first three servers are the founders. */
     TestCluster(Path directory, Duration replaceAfter, String... servers) {
@@ -80,6 +80,12 @@ final class TestCluster implements AutoCloseable {
         Server self = new Server(id, id.substring(0, 1), "machine-" + id, "grpc-" + id, "http-" + id, peer(id));
         var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), Objects.requireNonNull(ports.get(id)));
         return new MemberConfig(self, folder, listen, founders, expected, null, null, timing);
+    }
+
+    /** Changes the command line of every later start. */
+    void reconfigure(int expectedServers, String... seeds) {
+        expected = expectedServers;
+        founders = List.of(seeds).stream().map(this::peer).toList();
     }
 
     /** The server's next start is on another port. */

@@ -127,7 +127,7 @@ public record Layout(
         return port + PORTS_A_SERVER * founded;
     }
 
-    /** Later servers count too, or a lone founder that lost its disk would found a second cluster. */
+    /** Later servers count too, since a server that is its own only seed lets nobody in. */
     List<String> seeds() {
         return IntStream.range(0, Math.min(servers, FOUNDERS_MAX))
                 .mapToObj(index -> address(peer(index).getPort()))

@@ -49,6 +49,10 @@ public final class LocalCluster {
         layout.validate();
         try (var _ = folder.lock()) {
             LocalCluster cluster = new LocalCluster(folder, layout);
+            if (folder.processes().servers().size() == 1 && layout.servers() > 1) {
+                // A cluster of one lets others in only once it has been started with their addresses.
+                stop(List.of(cluster.servers.getFirst()), STOP_PATIENCE);
+            }
             cluster.startMissing(progress);
             return cluster;
         }

@@ -56,6 +56,16 @@ class LocalClusterTest {
     }
 
     @Test
+    void aRunningClusterOfOneGainsServers() {
+        cli.ok("up", "--dir", folder, "--port", port, "--servers", 1);
+        cli.ok("up", "--dir", folder, "--servers", 3);
+        assertThat(cli.ok("status", "--cluster", "127.0.0.1:" + port, "--json")
+                        .json()
+                        .get("servers"))
+                .hasSize(3);
+    }
+
+    @Test
     void downLeavesAloneAProcessThatNowHasAnOldPid() throws IOException {
         cli.ok("up", "--dir", folder, "--port", port, "--servers", 1);
         cli.ok("down", "--dir", folder);

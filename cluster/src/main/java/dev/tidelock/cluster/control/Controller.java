@@ -138,7 +138,7 @@ public final class Controller implements Copy.CatalogDuty {
                 })
                 .factory());
         CatalogWriter writer = new CatalogWriter(machine, group, number);
-        Roster roster = new Roster(writer, view);
+        Roster roster = new Roster(config, writer, view);
         Deployer deployer = new Deployer(writer, roster, new Rollouts(writer, calls, leaders, threads));
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
         current = new Term(writer, roster, deployer, new Departures(writer, view), threads);

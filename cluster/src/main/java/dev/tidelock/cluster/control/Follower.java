@@ -16,10 +16,8 @@ import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.replication.Transport;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -35,29 +33,23 @@ import org.slf4j.LoggerFactory;
  */
 public final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    private static final Duration BEAT_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration BEAT_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(300);
     private static final Duration REFRESH_PATIENCE = Duration.ofMillis(900);
-    private static final Duration LONE_FOUNDER_LISTENS = Duration.ofSeconds(2);
-    private static final Duration MIN_RETRY = Duration.ofMillis(25);
+    private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(10);
+    static final Duration MIN_RETRY = Duration.ofMillis(25);
     private static final Duration MAX_RETRY = Duration.ofSeconds(1);
 
     /** Asks any server for the catalog after a version. The reply is empty if it has none later. */
     private static final Method<Long, ByteString> FETCH = new Method<>("fetch", Long.class, ByteString.class);
 
-    /**
-     * Asks a founder to pass a heartbeat on. A server whose address has changed needs this: replies go to its old
-     * address, so it cannot learn who leads the catalog until that leader has recorded the new one.
-     */
-    private static final Method<Roster.Beat, Boolean> KNOCK = new Method<>("knock", Roster.Beat.class, Boolean.class);
-
     private final MemberConfig config;
-    private final Transport transport;
     private final Calls calls;
     private final CatalogView view;
     private final Leaders leaders;
     private final Copies copies;
+    private final Founding founding;
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
 
     /** Whether this server started with an empty folder, and has not been let in since. */
@@ -70,26 +62,26 @@ public final class Follower {
     public Follower(
             MemberConfig config, Transport transport, Calls calls, CatalogView view, Leaders leaders, Copies copies) {
         this.config = config;
-        this.transport = transport;
         this.calls = calls;
         this.view = view;
         this.leaders = leaders;
         this.copies = copies;
+        founding = new Founding(config, transport, calls, view, leaders, this::heartbeat);
     }
 
-    /** Starts following. {@code found} is given the founders' ids if this server is to found a new cluster. */
-    public void start(Consumer<List<String>> found) {
+    /**
+     * Starts following.
+     *
+     * @param found given the founders' ids if this server is to found a new cluster
+     * @param joined run once the view names copies that this server may start
+     */
+    public void start(Consumer<List<String>> found, Runnable joined) {
         calls.serve(FETCH, view::deltaSince);
-        calls.serve(KNOCK, beat -> {
-            String leader = leaders.leader(Shard.CATALOG);
-            if (leader != null) {
-                calls.call(leader, Roster.BEAT, beat, BEAT_TIMEOUT);
-            }
-            return true;
-        });
+        founding.serve();
         newcomer = !view.known();
         var _ = calls.background(() -> {
-            findCluster(found);
+            founding.findCluster(sources -> fetchFrom(sources, FETCH_TIMEOUT), found);
+            joined.run();
             follow();
         });
     }
@@ -99,62 +91,9 @@ public final class Follower {
         return turnedAway;
     }
 
-    /** A cluster is founded only when every founder says that it knows of none. */
-    private void findCluster(Consumer<List<String>> found) {
-        // A lone founder that lost its disk has nobody to ask, but its cluster's leaders will call on it.
-        boolean mayHaveGrown = config.founders().size() == 1
-                && (config.expectedServers() > 1
-                        || !config.listen().getAddress().isLoopbackAddress());
-        Deadline listening = Deadline.after(mayHaveGrown ? LONE_FOUNDER_LISTENS : Duration.ZERO);
-        Deadline complain = Deadline.after(Duration.ofSeconds(20));
-        Map<String, String> founders = new HashMap<>();
-        for (Duration pause = MIN_RETRY; !view.known(); pause = backOff(pause)) {
-            // Identifying takes a connection of its own, and a thousand servers may be waiting.
-            founders.putAll(identify(config.founders().stream()
-                    .filter(address -> !founders.containsKey(address))
-                    .toList()));
-            Set<String> sources = new HashSet<>(founders.values());
-            String claimant = leaders.lastClaimant();
-            if (claimant != null) {
-                sources.add(claimant);
-            }
-            Set<String> answered = fetchFrom(sources, FETCH_TIMEOUT);
-            if (!view.known()) {
-                knock(founders.values().stream()
-                        .filter(id -> !answered.contains(id))
-                        .toList());
-            }
-            boolean allAnswered =
-                    answered.containsAll(sources) && founders.keySet().containsAll(config.founders());
-            if (allAnswered && !view.known() && listening.passed() && founders.containsValue(transport.serverId())) {
-                found.accept(founders.values().stream().distinct().sorted().toList());
-            }
-            if (!view.known() && complain.passed()) {
-                complain = Deadline.after(Duration.ofMinutes(1));
-                LOG.warn(
-                        "Waiting for the founding servers {}. Reached: {}. Replied: {}. One that is reached and does not reply cannot dial {}, or knows another server with the id {}",
-                        config.founders(),
-                        founders.values(),
-                        answered,
-                        config.self().peer(),
-                        config.self().id());
-            }
-            founders.values().retainAll(answered);
-            view.awaitAfter(0, pause);
-        }
-    }
-
-    /** The ids of the servers that answer, by address. */
-    private Map<String, String> identify(List<String> addresses) {
-        return calls.answers(
-                addresses,
-                address -> address.equals(config.self().peer())
-                        ? transport.serverId()
-                        : Waiting.result(transport.identify(address, FETCH_TIMEOUT)));
-    }
-
     private void follow() {
         Duration pause = MIN_RETRY;
+        Deadline complain = Deadline.after(COMPLAIN_AFTER);
         while (!Waiting.stopping()) {
             try {
                 beat();
@@ -166,6 +105,10 @@ public final class Follower {
                     return;
                 }
                 LOG.debug("The catalog's leader did not answer: {}", e.getMessage());
+                if (!view.confirmed() && complain.passed()) {
+                    complain = Deadline.after(Duration.ofMinutes(1));
+                    LOG.warn("The catalog has not let this server in yet: {}", e.getMessage());
+                }
                 leaders.doubt(Shard.CATALOG);
                 if (pause.equals(MAX_RETRY)) {
                     askAround();
@@ -206,17 +149,14 @@ public final class Follower {
                 copies.led());
     }
 
-    private void knock(Collection<String> founders) {
-        calls.answers(founders, founder -> calls.call(founder, KNOCK, heartbeat(), BEAT_TIMEOUT));
-    }
-
     /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */
     private void askAround() {
         Set<String> sources = new HashSet<>(view.get().copies(Shard.CATALOG));
-        Collection<String> founders = identify(config.founders()).values();
+        Collection<String> founders = founding.identify(config.founders()).values();
         sources.addAll(founders);
-        if (!config.self().equals(view.get().server(config.self().id()))) {
-            knock(founders);
+        if (config.founders().size() == 1
+                || !config.self().equals(view.get().server(config.self().id()))) {
+            founding.knock(founders);
         }
         List<Enrolment> members = view.get().members();
         if (!members.isEmpty()) {
@@ -281,7 +221,7 @@ public final class Follower {
         return asked;
     }
 
-    private static Duration backOff(Duration pause) {
+    static Duration backOff(Duration pause) {
         return Comparators.min(pause.multipliedBy(3).dividedBy(2), MAX_RETRY);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
@@ -45,6 +46,7 @@ final class Roster implements Attendance {
 
     private record Heard(long atNanos, long fitAtNanos, Set<Integer> stored) {}
 
+    private final MemberConfig config;
     private final CatalogWriter writer;
     private final CatalogView view;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
@@ -53,7 +55,8 @@ final class Roster implements Attendance {
     private final long beganNanos = System.nanoTime();
     private volatile long lastJoinNanos = beganNanos;
 
-    Roster(CatalogWriter writer, CatalogView view) {
+    Roster(MemberConfig config, CatalogWriter writer, CatalogView view) {
+        this.config = config;
         this.writer = writer;
         this.view = view;
     }
@@ -90,6 +93,10 @@ final class Roster implements Attendance {
                     ClusterException.Kind.REFUSED,
                     "server " + server.id() + " was removed from the cluster; to add it again, empty its data folder");
         }
+        if (known == null && wouldEndSolitude(edit.base(), server)) {
+            throw Waiting.unavailable("server " + config.self().id() + " runs as a cluster of one. To let others in,"
+                    + " restart it with its own peer address and theirs in --seeds");
+        }
         if (known != null && !known.server().peer().equals(server.peer()) && present(server.id())) {
             // Either the server has moved, and its old address will soon count as silent, or two servers share an id.
             String clash = "a server with the id " + server.id() + " is running at "
@@ -102,6 +109,15 @@ final class Roster implements Attendance {
         // Counted as heard before the edit commits, or it could be marked away again at once.
         note(beat);
         edit.put(new Enrolment(server, state == Enrolment.State.DRAINING ? state : Enrolment.State.ACTIVE));
+    }
+
+    /** See {@link Founding}. */
+    private boolean wouldEndSolitude(Catalog catalog, Server newcomer) {
+        String self = config.self().id();
+        return config.standsAlone()
+                && !newcomer.id().equals(self)
+                && catalog.members().stream()
+                        .allMatch(member -> member.server().id().equals(self));
     }
 
     private void note(Beat beat) {

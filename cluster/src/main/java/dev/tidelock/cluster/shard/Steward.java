@@ -37,6 +37,7 @@ public final class Steward implements AutoCloseable {
     private final Semaphore wake = new Semaphore(0);
     private final Thread thread = Thread.ofPlatform().name("steward").daemon().unstarted(this::run);
     private volatile boolean closed;
+    private volatile boolean joined;
     private volatile List<String> founders = List.of();
     private volatile Health health = new Health(false, "waiting for the founding servers");
 
@@ -86,6 +87,12 @@ public final class Steward implements AutoCloseable {
         wake.release();
     }
 
+    /** Lets the copies that the view names start. */
+    public void join() {
+        joined = true;
+        wake.release();
+    }
+
     public Health health() {
         return health;
     }
@@ -120,7 +127,7 @@ public final class Steward implements AutoCloseable {
         // Read in this order, so that a confirmed view is at least as late as the answer that confirmed it.
         boolean confirmed = view.confirmed();
         Catalog catalog = view.get();
-        if (catalog.version() == 0) {
+        if (!joined) {
             if (!founders.isEmpty()) {
                 copies.start(Shard.CATALOG, founders);
             }

@@ -1,0 +1,187 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.replication.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a starting server founds a cluster, finds one, or goes on with the one on its disk.
+ *
+ * <p>An empty folder, or one that knows of no other server, may be all that is left of a cluster that has grown. Only
+ * the command line outlives a disk. So a server trusts such a folder at once only if it {@linkplain
+ * MemberConfig#standsAlone stands alone}, and then lets nobody in. Any other first hears from every founder, and a lone
+ * founder from all the servers that it expects.
+ */
+final class Founding {
+    private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+    private static final Duration LONE_FOUNDER_LISTENS = Duration.ofSeconds(2);
+
+    /**
+     * Tells a founder of this server, and asks it to pass a heartbeat on. A server whose address has changed needs
+     * that: replies go to its old address, so it cannot learn who leads the catalog until that leader has recorded the
+     * new one.
+     */
+    private static final Method<Roster.Beat, Boolean> KNOCK = new Method<>("knock", Roster.Beat.class, Boolean.class);
+
+    private final MemberConfig config;
+    private final Transport transport;
+    private final Calls calls;
+    private final CatalogView view;
+    private final Leaders leaders;
+    private final Supplier<Roster.Beat> heartbeat;
+
+    /** The version of the catalog that each server had when it last knocked. */
+    private final Map<String, Long> knockers = new ConcurrentHashMap<>();
+
+    Founding(
+            MemberConfig config,
+            Transport transport,
+            Calls calls,
+            CatalogView view,
+            Leaders leaders,
+            Supplier<Roster.Beat> heartbeat) {
+        this.config = config;
+        this.transport = transport;
+        this.calls = calls;
+        this.view = view;
+        this.leaders = leaders;
+        this.heartbeat = heartbeat;
+    }
+
+    void serve() {
+        calls.serve(KNOCK, beat -> {
+            if (!beat.server().id().equals(transport.serverId())) {
+                knockers.put(beat.server().id(), beat.version());
+            }
+            String leader = leaders.leader(Shard.CATALOG);
+            if (leader != null) {
+                calls.call(leader, Roster.BEAT, beat, Follower.BEAT_TIMEOUT);
+            }
+            return true;
+        });
+    }
+
+    /**
+     * Returns once the view can be trusted to name this server's cluster.
+     *
+     * @param fetch takes the latest catalog that any of some servers has, and returns those that answered
+     */
+    void findCluster(UnaryOperator<Set<String>> fetch, Consumer<List<String>> found) {
+        // Version 0.1 let a lone founder's cluster grow. Its leaders, if they are up, will call on the founder.
+        boolean mayHaveGrown =
+                config.standsAlone() && !config.listen().getAddress().isLoopbackAddress();
+        Deadline listening = Deadline.after(mayHaveGrown ? LONE_FOUNDER_LISTENS : Duration.ZERO);
+        Deadline complain = Deadline.after(Duration.ofSeconds(20));
+        Map<String, String> founders = new HashMap<>();
+        for (Duration pause = Follower.MIN_RETRY; isInDoubt(view.get()); pause = Follower.backOff(pause)) {
+            long version = view.get().version();
+            // Identifying takes a connection of its own, and a thousand servers may be waiting.
+            founders.putAll(identify(config.founders().stream()
+                    .filter(address -> !founders.containsKey(address))
+                    .toList()));
+            // Counted before the sources are chosen, so that none with a later catalog counts without being asked.
+            boolean gathered = config.founders().size() > 1 || 1 + knockers.size() >= config.expectedServers();
+            Set<String> sources = sources(founders.values(), version);
+            Set<String> answered = fetch.apply(sources);
+            if (!view.known()) {
+                knock(founders.values().stream()
+                        .filter(id -> config.founders().size() == 1 || !answered.contains(id))
+                        .toList());
+            }
+            if (gathered && answered.containsAll(sources) && founders.keySet().containsAll(config.founders())) {
+                if (view.known()) {
+                    return;
+                } else if (listening.passed() && founders.containsValue(transport.serverId())) {
+                    found.accept(founders.values().stream().distinct().sorted().toList());
+                }
+            }
+            if (complain.passed() && isInDoubt(view.get())) {
+                complain = Deadline.after(Duration.ofMinutes(1));
+                complain(gathered, founders.values(), answered);
+            }
+            founders.values().retainAll(answered);
+            view.awaitAfter(version, pause);
+        }
+        if (config.standsAlone() && view.get().members().size() > 1) {
+            LOG.warn("This cluster has one seed, which would found a second cluster if it lost its disk."
+                    + " Restart every server with three in --seeds.");
+        }
+    }
+
+    private boolean isInDoubt(Catalog catalog) {
+        Shard own = catalog.shards().get(Shard.CATALOG);
+        return own == null
+                || (!config.standsAlone()
+                        && own.holders().equals(List.of(transport.serverId()))
+                        && isOnlyServer(catalog));
+    }
+
+    private boolean isOnlyServer(Catalog catalog) {
+        return catalog.servers().rows().keySet().stream().allMatch(transport.serverId()::equals);
+    }
+
+    /** The founders, and others that have shown that they know more than this server. */
+    private Set<String> sources(Collection<String> founders, long version) {
+        Set<String> sources = new HashSet<>(founders);
+        knockers.forEach((server, known) -> {
+            if (known > version) {
+                sources.add(server);
+            }
+        });
+        String claimant = leaders.lastClaimant();
+        if (claimant != null) {
+            sources.add(claimant);
+        }
+        return sources;
+    }
+
+    private void complain(boolean gathered, Collection<String> reached, Set<String> answered) {
+        if (gathered || !reached.contains(transport.serverId())) {
+            LOG.warn(
+                    "Waiting for the founding servers {}. Reached: {}. Replied: {}. One that is reached and does not reply cannot dial {}, or knows another server with the id {}",
+                    config.founders(),
+                    reached,
+                    answered,
+                    config.self().peer(),
+                    config.self().id());
+        } else {
+            LOG.warn(
+                    "As the only seed, waiting for all {} expected servers. Heard from: {}",
+                    config.expectedServers(),
+                    knockers.keySet());
+        }
+    }
+
+    /** The ids of the servers that answer, by address. */
+    Map<String, String> identify(List<String> addresses) {
+        return calls.answers(
+                addresses,
+                address -> address.equals(config.self().peer())
+                        ? transport.serverId()
+                        : Waiting.result(transport.identify(address, Follower.FETCH_TIMEOUT)));
+    }
+
+    void knock(Collection<String> founders) {
+        calls.answers(founders, founder -> calls.call(founder, KNOCK, heartbeat.get(), Follower.BEAT_TIMEOUT));
+    }
+}
