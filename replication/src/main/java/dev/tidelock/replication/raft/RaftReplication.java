@@ -44,9 +44,8 @@ public final class RaftReplication implements Replication {
     private boolean closed;
 
     // Owned by the thread of the pulses.
-    private long pulsedNanos = System.nanoTime();
+    private long pulsedNanos;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Pulses go on until the executor is shut down.
     public RaftReplication(Transport transport, Path directory, ReplicationOptions options) throws IOException {
         this.transport = transport;
         this.directory = directory;
@@ -58,6 +57,11 @@ public final class RaftReplication implements Replication {
             transport.onRequest(channel, this::route);
         }
         transport.onPeerLost(serverId -> groups.values().forEach(group -> group.peerLost(serverId)));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Pulses go on until the executor is shut down.
+    private void startPulses() {
+        pulsedNanos = System.nanoTime();
         long intervalNanos = options.electionTimeout().toNanos() / JRaftSetup.HEARTBEATS_PER_TIMEOUT;
         pulses.scheduleWithFixedDelay(() -> pulse(intervalNanos), 0, intervalNanos, TimeUnit.NANOSECONDS);
     }
@@ -83,6 +87,9 @@ public final class RaftReplication implements Replication {
         checkArgument(!members.isEmpty(), "a group needs members");
         checkState(!closed, "replication is closed");
         checkState(!groups.containsKey(groupId), "%s is already running", groupId);
+        if (groupsStarted == 0) {
+            startPulses();
+        }
         var wire = new Wire(transport, groupId, groupsStarted++);
         var keeper = new Keeper(
                 groupId, wire, folder, options, members.stream().distinct().toList(), machine);

@@ -8,17 +8,22 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What both ends of a connection do: wait a limited time for the other's hello, check it, and close on any error. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches exceptionCaught.
 abstract class Connection extends ByteToMessageDecoder {
+    private static final long SLOW_HANDSHAKE_MILLIS = 8000;
+
     final NettyTransport transport;
     private final long helloTimeoutMillis;
     private @Nullable Hello hello;
     private @Nullable String failure;
     private boolean added;
+    private boolean slowHandshakeAllowed;
+    private @Nullable Future<?> timer;
 
     Connection(NettyTransport transport, long helloTimeoutMillis) {
         this.transport = transport;
@@ -35,17 +40,32 @@ abstract class Connection extends ByteToMessageDecoder {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         added = true;
+        awaitHello(context, helloTimeoutMillis);
+        // Deferred, because a refused connection closes before its cause is reported.
+        context.channel().closeFuture().addListener(_ -> {
+            Objects.requireNonNull(timer).cancel(false);
+            context.executor().execute(() -> ended(Objects.requireNonNullElse(failure, "the connection closed")));
+        });
+    }
+
+    /**
+     * Waits longer once the socket is open. A server that many dial at once is slow to shake hands, and each that gave
+     * up and dialled again would add to its queue.
+     */
+    final void allowSlowHandshake() {
+        slowHandshakeAllowed = true;
+    }
+
+    private void awaitHello(ChannelHandlerContext context, long millis) {
         Runnable expire = () -> {
-            if (hello == null) {
+            if (hello == null && slowHandshakeAllowed && context.channel().isActive()) {
+                slowHandshakeAllowed = false;
+                awaitHello(context, SLOW_HANDSHAKE_MILLIS);
+            } else if (hello == null) {
                 fail(context, "it did not answer in time");
             }
         };
-        var timer = context.executor().schedule(expire, helloTimeoutMillis, TimeUnit.MILLISECONDS);
-        // Deferred, because a refused connection closes before its cause is reported.
-        context.channel().closeFuture().addListener(_ -> {
-            timer.cancel(false);
-            context.executor().execute(() -> ended(Objects.requireNonNullElse(failure, "the connection closed")));
-        });
+        timer = context.executor().schedule(expire, millis, TimeUnit.MILLISECONDS);
     }
 
     @Override

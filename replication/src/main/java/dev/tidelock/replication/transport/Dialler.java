@@ -69,10 +69,14 @@ final class Dialler {
                     channel.pipeline().addLast(new HttpProxyHandler(options.proxy(), options.serverId(), ""));
                 }
                 if (tls != null) {
-                    var handler = tls.dialling().newHandler(channel.alloc());
+                    var handler = tls.dial(channel.alloc());
                     // A peer that is given up will not read a farewell.
                     handler.setCloseNotifyFlushTimeoutMillis(1);
                     channel.pipeline().addLast(handler);
+                    // A proxy accepts the socket whether or not the server is there.
+                    if (options.proxy() == null) {
+                        connection.allowSlowHandshake();
+                    }
                 }
                 channel.pipeline().addLast(connection);
             }

@@ -1,21 +1,29 @@
 package dev.tidelock.replication.transport;
 
 import dev.tidelock.replication.TransportOptions;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** TLS between servers, in which each side shows a server's certificate from the cluster's authority. */
 record MutualTls(SslContext accepting, SslContext dialling) {
     private static final String SERVER_AUTH_USAGE = "1.3.6.1.5.5.7.3.1";
+    /** Checking a certificate takes milliseconds. A thousand at once on a network thread would hold up its heartbeats. */
+    private static final Executor HANDSHAKES = handshakeThreads();
 
     static MutualTls load(TransportOptions.Tls files) throws IOException {
         File certificate = files.certificate().toFile();
@@ -32,6 +40,27 @@ record MutualTls(SslContext accepting, SslContext dialling) {
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
+    }
+
+    SslHandler accept(ByteBufAllocator allocator) {
+        return accepting.newHandler(allocator, HANDSHAKES);
+    }
+
+    SslHandler dial(ByteBufAllocator allocator) {
+        return dialling.newHandler(allocator, HANDSHAKES);
+    }
+
+    private static Executor handshakeThreads() {
+        int threads = Runtime.getRuntime().availableProcessors();
+        var pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("peer-handshake", true));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     private static SslContext build(SslContextBuilder builder, TransportOptions.Tls files) throws IOException {

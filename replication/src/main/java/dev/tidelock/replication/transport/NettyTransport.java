@@ -81,7 +81,7 @@ public final class NettyTransport implements Transport {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
+                            channel.pipeline().addLast(tls.accept(channel.alloc()));
                         }
                         channel.pipeline().addLast(new AcceptedConnection(NettyTransport.this));
                     }
