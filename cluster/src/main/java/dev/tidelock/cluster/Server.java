@@ -8,9 +8,14 @@ import java.util.Comparator;
  * @param address HOST:PORT for clients, which speaks gRPC
  * @param http a base URL
  * @param peer HOST:PORT for the other servers
+ * @param cores its share of its machine's cores; 0 if it has not been given one
  */
-public record Server(String id, String site, String machine, String address, String http, String peer) {
+public record Server(String id, String site, String machine, String address, String http, String peer, double cores) {
     /** By id, with s9 before s10. */
     public static final Comparator<Server> IN_ORDER =
             Comparator.<Server>comparingInt(server -> server.id().length()).thenComparing(Server::id);
+
+    public boolean sharesMachine() {
+        return cores > 0;
+    }
 }

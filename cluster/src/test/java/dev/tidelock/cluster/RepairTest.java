@@ -41,6 +41,28 @@ class RepairTest {
     }
 
     @Test
+    void aCrowdedMachinesReserveHoldsNothingUntilItsWorkingServerStaysAway() {
+        try (TestCluster cluster = TestCluster.start(
+                        directory, Duration.ofSeconds(4), "a-0", "b-0", "c-0", "a-1", "b-1", "c-1", "a-2");
+                Traffic traffic = Traffic.acrossSites(cluster)) {
+            assertThat(cluster.status().shards())
+                    .hasSize(3)
+                    .allSatisfy(shard -> assertThat(shard.copies()).containsExactlyInAnyOrder("a-1", "b-1", "c-1"));
+            assertThat(cluster.member("a-2").health().ready()).isTrue();
+
+            cluster.crash("a-1");
+            traffic.awaitProgress();
+            assertThat(cluster.awaitWhole().shards())
+                    .hasSize(3)
+                    .allSatisfy(shard -> assertThat(shard.copies())
+                            .hasSize(3)
+                            .contains("b-1", "c-1")
+                            .doesNotContain("a-1"));
+            traffic.awaitProgress();
+        }
+    }
+
+    @Test
     void aShardWhoseCopyDiesBeforeItFormsStartsWithoutIt() {
         try (TestCluster cluster = new TestCluster(directory, Duration.ofSeconds(4), "a1", "b1", "c1", "a2", "b2")) {
             cluster.start("a1", "b1", "c1", "a2");

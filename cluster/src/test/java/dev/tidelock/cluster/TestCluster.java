@@ -30,7 +30,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Members in this process, on real sockets and disks. A server's site is the first letter of its id. */
+/**
+ * Members in this process, on real sockets and disks. A server's site is the first letter of its id. Servers whose ids
+ * are alike up to a dash share a machine, with half a core each.
+ */
 final class TestCluster implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration NEVER = Duration.ofHours(1);
@@ -77,7 +80,10 @@ final class TestCluster implements AutoCloseable {
     }
 
     MemberConfig config(String id, Path folder) {
-        Server self = new Server(id, id.substring(0, 1), "machine-" + id, "grpc-" + id, "http-" + id, peer(id));
+        int dash = id.indexOf('-');
+        String machine = "machine-" + (dash < 0 ? id : id.substring(0, dash));
+        Server self =
+                new Server(id, id.substring(0, 1), machine, "grpc-" + id, "http-" + id, peer(id), dash < 0 ? 0 : 0.5);
         var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), Objects.requireNonNull(ports.get(id)));
         return new MemberConfig(self, folder, listen, founders, expected, null, null, timing);
     }

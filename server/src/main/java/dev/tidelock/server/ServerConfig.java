@@ -17,6 +17,7 @@ public record ServerConfig(
         String id,
         String site,
         String machine,
+        double cores,
         Path dataDirectory,
         HostAndPort listen,
         HostAndPort http,
@@ -50,6 +51,7 @@ public record ServerConfig(
         private final Path dataDirectory;
         private @Nullable String site;
         private @Nullable String machine;
+        private double cores;
         private @Nullable String listen;
         private @Nullable String http;
         private @Nullable String peer;
@@ -74,6 +76,18 @@ public record ServerConfig(
         /** Servers that fail together share a machine name. Default: the server's id. */
         public Builder machine(@Nullable String machine) {
             this.machine = machine;
+            return this;
+        }
+
+        /**
+         * This server's share of its machine's cores. A machine whose servers all have one runs only as many shards as
+         * its cores and its load call for. Default, or 0: the server has a shard whatever else runs there.
+         */
+        public Builder cores(double cores) {
+            if (!Double.isFinite(cores) || cores < 0) {
+                throw new IllegalArgumentException("a server's cores must be a number from 0 up, not " + cores);
+            }
+            this.cores = cores;
             return this;
         }
 
@@ -140,6 +154,7 @@ public record ServerConfig(
                     id,
                     Objects.requireNonNullElse(site, "a"),
                     Objects.requireNonNullElse(machine, id),
+                    cores,
                     dataDirectory,
                     grpc,
                     http == null ? after(grpc, HTTP_PORT_OFFSET) : parse(http),

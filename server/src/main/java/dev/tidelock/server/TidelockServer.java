@@ -146,7 +146,8 @@ public final class TidelockServer implements AutoCloseable {
                 config.machine(),
                 config.advertised(config.listen()),
                 config.httpUrl(),
-                config.advertised(config.peer()));
+                config.advertised(config.peer()),
+                config.cores());
         return new MemberConfig(
                 self,
                 config.dataDirectory(),

@@ -37,7 +37,7 @@ final class StubMember implements Member, Directory {
     private final CompletableFuture<TidelockServer> server = new CompletableFuture<>();
 
     private StubMember(ServerConfig config) {
-        self = new Server(config.id(), "a", config.id(), config.advertised(config.listen()), config.httpUrl(), "");
+        self = new Server(config.id(), "a", config.id(), config.advertised(config.listen()), config.httpUrl(), "", 0);
     }
 
     static StubMember start(String id) throws IOException {
@@ -131,7 +131,7 @@ final class StubMember implements Member, Directory {
 
     @Override
     public List<Server> copies(int id) {
-        return List.of(self, new Server("other", "b", "other", "other:7400", "", ""));
+        return List.of(self, new Server("other", "b", "other", "other:7400", "", "", 0));
     }
 
     @Override

@@ -42,6 +42,14 @@ final class ServerCommand implements Callable<Integer> {
     @Nullable
     String machine;
 
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            defaultValue = "${sys:tidelock.cores:-0}",
+            description = "Its share of the machine's cores, from which the machine's number of shards follows;"
+                    + " 0 always gives it a shard. Default: from TIDELOCK_SERVERS_PER_MACHINE.")
+    double cores;
+
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "For gRPC clients. Default: 127.0.0.1:7400")
     @Nullable
     String listen;
@@ -106,6 +114,7 @@ final class ServerCommand implements Callable<Integer> {
             return TidelockServer.start(ServerConfig.builder(id, data)
                     .site(site)
                     .machine(machine)
+                    .cores(cores)
                     .listen(listen)
                     .http(http)
                     .peer(peer)

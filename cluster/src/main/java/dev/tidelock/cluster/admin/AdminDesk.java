@@ -31,6 +31,8 @@ import java.util.stream.Stream;
 public final class AdminDesk implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
     private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
+    /** Beyond this many, the catalog's leader asks the servers for their status: it has connections to all already. */
+    private static final int MAX_ASKED_DIRECTLY = 64;
 
     private final CatalogView view;
     private final Follower follower;
@@ -51,6 +53,7 @@ public final class AdminDesk implements ClusterAdmin {
 
     public void serve(Copies copies) {
         inspector.serve(copies);
+        Census.serve(calls);
     }
 
     @Override
@@ -94,8 +97,12 @@ public final class AdminDesk implements ClusterAdmin {
                         catalog.copies(Shard.CATALOG).stream())
                 .distinct()
                 .toList();
-        return Census.take(catalog, calls, servers, !deployments.isEmpty())
-                .status(deployments, request.connector() != null);
+        boolean withFills = !deployments.isEmpty();
+        String agent = servers.size() > MAX_ASKED_DIRECTLY ? leaders.leader(Shard.CATALOG) : null;
+        Census census = agent == null
+                ? Census.take(catalog, calls, servers, withFills)
+                : Census.takeThrough(agent, catalog, calls, servers, withFills);
+        return census.status(deployments, request.connector() != null);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.api.Status;
@@ -8,7 +9,9 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.model.Connector;
@@ -29,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class Census {
     private record BufferName(long deployment, String name) {}
 
+    private record Poll(Collection<String> servers, boolean withFills) {}
+
+    private record Surveys(Map<String, Queries.Survey> byServer) {}
+
+    private static final Method<Poll, Surveys> POLL = new Method<>("poll", Poll.class, Surveys.class);
+
     private final Catalog catalog;
     private final Map<String, Queries.Survey> surveys;
     private final Map<Integer, Map<String, CopyReport>> reports = new HashMap<>();
@@ -47,11 +56,39 @@ final class Census {
         });
     }
 
+    static void serve(Calls calls) {
+        calls.serve(POLL, poll -> new Surveys(ask(calls, poll)));
+    }
+
     static Census take(Catalog catalog, Calls calls, Collection<String> servers, boolean withFills) {
-        // Only a silent server makes it wait this long. The rest is for dialling many servers for the first time.
-        Duration timeout = Duration.ofMillis(1000 + 4L * servers.size());
-        return new Census(
-                catalog, calls.answers(servers, server -> calls.call(server, Queries.SURVEY, withFills, timeout)));
+        return new Census(catalog, ask(calls, new Poll(servers, withFills)));
+    }
+
+    /** Has another server do the asking, unless it fails to. */
+    static Census takeThrough(
+            String agent, Catalog catalog, Calls calls, Collection<String> servers, boolean withFills) {
+        try {
+            return new Census(
+                    catalog,
+                    calls.call(
+                                    agent,
+                                    POLL,
+                                    new Poll(servers, withFills),
+                                    timeout(servers).multipliedBy(2))
+                            .byServer());
+        } catch (ClusterException e) {
+            return take(catalog, calls, servers, withFills);
+        }
+    }
+
+    private static Map<String, Queries.Survey> ask(Calls calls, Poll poll) {
+        Duration timeout = timeout(poll.servers());
+        return calls.answers(poll.servers(), server -> calls.call(server, Queries.SURVEY, poll.withFills(), timeout));
+    }
+
+    /** Only a silent server makes it wait this long. The rest is for dialling many servers for the first time. */
+    private static Duration timeout(Collection<String> servers) {
+        return Duration.ofMillis(1000 + 4L * servers.size());
     }
 
     Status.Reply status(List<Deployment> deployments, boolean everyFragment) {
@@ -59,7 +96,7 @@ final class Census {
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
         int unmade = Math.max(
-                catalog.serversWithoutShard().size(), catalog.dataShards().isEmpty() ? 1 : 0);
+                new Staffing(catalog).waiting().size(), catalog.dataShards().isEmpty() ? 1 : 0);
         long waiting = shards.values().stream()
                 .filter(shard -> shard.waitingFor() != null)
                 .count();

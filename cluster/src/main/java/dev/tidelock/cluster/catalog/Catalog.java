@@ -2,9 +2,10 @@ package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,18 +72,14 @@ public record Catalog(
         return shards.stream().filter(shard -> shard.id() != Shard.CATALOG).toList();
     }
 
-    /** The active servers for which no shard has been made yet. */
-    public List<Server> serversWithoutShard() {
-        var homes = shards.stream()
-                .filter(shard -> !shard.siteDurable())
-                .map(Shard::home)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toSet());
-        return servers.stream()
-                .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
-                .map(Enrolment::server)
-                .filter(server -> !homes.contains(server.id()))
-                .toList();
+    /** By shard, the sum of the loads of the chosen connectors' parts. */
+    public Map<Integer, Long> loads(Predicate<String> connectors) {
+        Map<Integer, Long> loads = new HashMap<>();
+        deployments.stream()
+                .filter(deployment -> connectors.test(deployment.name()))
+                .flatMap(deployment -> deployment.layout().parts().stream())
+                .forEach(part -> loads.merge(part.shard(), part.load(), Long::sum));
+        return loads;
     }
 
     /** Empty if there is no such shard. */

@@ -15,13 +15,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class CatalogView {
     private record Span(long from, long to) {}
 
+    /** A version that is handed out for a while, although later ones come. */
+    private record Edition(Catalog catalog, Deadline until) {}
+
+    private static final Duration EDITION_LIFE_PER_SERVER = Duration.ofNanos(500_000);
+
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     // Most followers ask for the same span, and a thousand may do so at once.
     private final ConcurrentMap<Span, ByteString> deltas =
-            CacheBuilder.newBuilder().maximumSize(16).<Span, ByteString>build().asMap();
+            CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
+    // Guarded by this.
+    private Edition edition = new Edition(Catalog.EMPTY, Deadline.after(Duration.ZERO));
 
     public CatalogView(Catalog stored) {
         catalog = stored;
@@ -60,7 +67,33 @@ public final class CatalogView {
 
     /** What a server at {@code version} lacks, for its {@link #merge}; empty if nothing. */
     public ByteString deltaSince(long version) {
-        Catalog now = catalog;
+        return delta(catalog, version);
+    }
+
+    /**
+     * As {@link #deltaSince}, but only up to a recent version, which is {@code atLeast} if this server has that. While
+     * the catalog changes fast, a thousand followers would otherwise each need a delta of their own.
+     */
+    public ByteString sharedDeltaSince(long version, long atLeast) {
+        long wanted = Math.min(atLeast, catalog.version());
+        Edition current = edition();
+        while (current.catalog().version() < wanted) {
+            Waiting.sleep(current.until().left());
+            current = edition();
+        }
+        return delta(current.catalog(), version);
+    }
+
+    private synchronized Edition edition() {
+        if (edition.catalog().version() < catalog.version() && edition.until().passed()) {
+            Duration life = EDITION_LIFE_PER_SERVER.multipliedBy(
+                    catalog.servers().rows().size());
+            edition = new Edition(catalog, Deadline.after(life));
+        }
+        return edition;
+    }
+
+    private ByteString delta(Catalog now, long version) {
         return now.version() <= version
                 ? ByteString.EMPTY
                 : deltas.computeIfAbsent(new Span(version, now.version()), _ -> Codec.pack(now.since(version)));

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Staffing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,8 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Chooses servers for copies: on different machines, then at different sites, then where there are fewest. It counts
- * its own choices, so one placer serves one edit of the catalog.
+ * Chooses servers for copies: on different machines, then at different sites, then outside the reserve, then
+ * where there are fewest. It counts its own choices, so one placer serves one edit of the catalog.
  */
 final class CopyPlacer {
     /** A copy moves for balance only across this gap, which a first placement does not leave. */
@@ -28,6 +29,8 @@ final class CopyPlacer {
     private final Attendance attendance;
     private final List<Server> active;
     private final Map<String, Integer> held = new HashMap<>();
+    private final Staffing staffing;
+    private final int fewestHeld;
     private final long machines;
     private final long sites;
 
@@ -39,6 +42,13 @@ final class CopyPlacer {
                 .map(Enrolment::server)
                 .toList();
         catalog.dataShards().forEach(shard -> count(shard.intended(), 1));
+        staffing = new Staffing(catalog);
+        fewestHeld = active.stream()
+                .map(Server::id)
+                .filter(id -> !staffing.inReserve(id))
+                .mapToInt(this::held)
+                .min()
+                .orElse(0);
         machines = active.stream().map(Server::machine).distinct().count();
         sites = active.stream().map(Server::site).distinct().count();
     }
@@ -118,12 +128,16 @@ final class CopyPlacer {
         for (int index = copies.size() - 1; index > 0; index--) {
             int position = index;
             int lighter = shard.id() == Shard.CATALOG ? -1 : held(copies.get(index)) - UNEVEN_BY;
-            // The test on the count comes first, since a large cluster has few servers that pass it.
+            // Nearly every shard ends here, which spares a large cluster a search of all its servers for each.
+            if (asWideAsPossible && fewestHeld > lighter) {
+                continue;
+            }
+            Predicate<String> evensOut = id -> held(id) <= lighter && !staffing.inReserve(id);
             Optional<List<String>> next = best(
-                            shard, others(copies, index), server -> !asWideAsPossible || held(server.id()) <= lighter)
+                            shard, others(copies, index), server -> !asWideAsPossible || evensOut.test(server.id()))
                     .map(server -> replaced(copies, position, server.id()))
                     .filter(moved -> spread(moved) > spread(copies)
-                            || (spread(moved) == spread(copies) && held(moved.get(position)) <= lighter));
+                            || (spread(moved) == spread(copies) && evensOut.test(moved.get(position))));
             if (next.isPresent()) {
                 return next;
             }
@@ -140,6 +154,7 @@ final class CopyPlacer {
                         .thenComparingInt(server -> shared(kept, server, Server::site))
                         .thenComparing(server -> !siteCovered && !server.site().equals(shard.site()))
                         .thenComparing(server -> !server.id().equals(shard.home()))
+                        .thenComparing(server -> shard.id() != Shard.CATALOG && staffing.inReserve(server.id()))
                         .thenComparingInt(server -> held(server.id()))
                         // Scatters the shards of one machine, so that many machines take over when it fails.
                         .thenComparingInt(server -> Hashing.murmur3_32_fixed()
@@ -185,7 +200,7 @@ final class CopyPlacer {
 
     private Server server(String id) {
         // A founder holds the catalog from before it has enrolled, and may never do so.
-        return Objects.requireNonNullElseGet(catalog.server(id), () -> new Server(id, "", "", "", "", ""));
+        return Objects.requireNonNullElseGet(catalog.server(id), () -> new Server(id, "", "", "", "", "", 0));
     }
 
     private int held(String server) {

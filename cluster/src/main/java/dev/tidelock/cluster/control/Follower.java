@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
@@ -15,6 +16,7 @@ import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.replication.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -33,13 +35,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    static final Duration BEAT_TIMEOUT = Duration.ofSeconds(3);
+
     static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(300);
     private static final Duration REFRESH_PATIENCE = Duration.ofMillis(900);
     private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(10);
     static final Duration MIN_RETRY = Duration.ofMillis(25);
     private static final Duration MAX_RETRY = Duration.ofSeconds(1);
+    // What every server does at the same moment is spread over a time that grows with their number.
+
+    private static final Duration RETRY_SPREAD_PER_SERVER = Duration.ofMillis(2);
+    private static final Duration ASKING_SPREAD_PER_SERVER = Duration.ofMillis(20);
 
     /** Asks any server for the catalog after a version. The reply is empty if it has none later. */
     private static final Method<Long, ByteString> FETCH = new Method<>("fetch", Long.class, ByteString.class);
@@ -76,7 +82,7 @@ public final class Follower {
      * @param joined run once the view names copies that this server may start
      */
     public void start(Consumer<List<String>> found, Runnable joined) {
-        calls.serve(FETCH, view::deltaSince);
+        calls.serve(FETCH, version -> version == 0 ? view.sharedDeltaSince(0, 1) : view.deltaSince(version));
         founding.serve();
         newcomer = !view.known();
         var _ = calls.background(() -> {
@@ -93,6 +99,7 @@ public final class Follower {
 
     private void follow() {
         Duration pause = MIN_RETRY;
+        Deadline nextAsking = Deadline.after(Duration.ZERO);
         Deadline complain = Deadline.after(COMPLAIN_AFTER);
         while (!Waiting.stopping()) {
             try {
@@ -110,10 +117,12 @@ public final class Follower {
                     LOG.warn("The catalog has not let this server in yet: {}", e.getMessage());
                 }
                 leaders.doubt(Shard.CATALOG);
-                if (pause.equals(MAX_RETRY)) {
+                int servers = view.get().servers().rows().size();
+                if (pause.equals(MAX_RETRY) && nextAsking.passed()) {
                     askAround();
+                    nextAsking = Deadline.after(spread(ASKING_SPREAD_PER_SERVER, servers));
                 }
-                Waiting.sleep(pause);
+                Waiting.sleep(pause.plus(spread(RETRY_SPREAD_PER_SERVER, servers)));
                 pause = backOff(pause);
             } catch (RuntimeException e) {
                 // A server that stops following looks dead to the catalog, and never learns of a change.
@@ -130,10 +139,10 @@ public final class Follower {
         if (leader == null) {
             throw Waiting.unavailable("no copy of the catalog is known");
         }
-        // However fast the catalog changes, its leader gets about a thousand heartbeats a second at most.
-        Deadline rest = Deadline.after(
-                Duration.ofMillis(10L + view.get().servers().rows().size()));
-        view.merge(calls.call(leader, Roster.BEAT, heartbeat(), BEAT_TIMEOUT));
+        Roster.Beat beat = heartbeat();
+        Pace pace = Pace.of(beat, view.get());
+        Deadline rest = Deadline.after(pace.period());
+        view.merge(calls.call(leader, Roster.BEAT, beat, pace.timeout()));
         view.confirm();
         Waiting.sleep(rest.left());
     }
@@ -151,20 +160,32 @@ public final class Follower {
 
     /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */
     private void askAround() {
-        Set<String> sources = new HashSet<>(view.get().copies(Shard.CATALOG));
-        Collection<String> founders = founding.identify(config.founders()).values();
-        sources.addAll(founders);
+
         if (config.founders().size() == 1
                 || !config.self().equals(view.get().server(config.self().id()))) {
-            founding.knock(founders);
+            founding.knock(founding.identify(config.founders()).values());
         }
-        List<Enrolment> members = view.get().members();
+        List<Server> members =
+                view.get().members().stream().map(Enrolment::server).toList();
+        List<Server> founders = members.stream()
+                .filter(server -> config.founders().contains(server.peer()))
+                .toList();
+        Set<String> sources = new HashSet<>(view.get().copies(Shard.CATALOG));
+        founders.forEach(founder -> sources.add(founder.id()));
         if (!members.isEmpty()) {
-            sources.add(members.get(ThreadLocalRandom.current().nextInt(members.size()))
-                    .server()
-                    .id());
+            sources.add(anyOf(members).id());
         }
-        fetchFrom(sources, FETCH_TIMEOUT);
+        Set<String> answered = fetchFrom(sources, FETCH_TIMEOUT);
+        // Identifying takes a handshake, so it is kept for the addresses at which no known server has answered.
+        List<String> unknown = new ArrayList<>(config.founders());
+        founders.stream()
+                .filter(founder -> answered.contains(founder.id()))
+                .forEach(founder -> unknown.remove(founder.peer()));
+        fetchFrom(
+                founding.identify(unknown).values().stream()
+                        .filter(id -> !sources.contains(id))
+                        .toList(),
+                FETCH_TIMEOUT);
     }
 
     /** Takes the latest catalog that any of the servers has, and returns those that answered. */
@@ -219,6 +240,14 @@ public final class Follower {
         nextRefresh = null;
         refreshing = asked != null;
         return asked;
+    }
+
+    static <T> T anyOf(List<T> choices) {
+        return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
+    }
+
+    static Duration spread(Duration perServer, int servers) {
+        return Duration.ofNanos(ThreadLocalRandom.current().nextLong(1 + perServer.toNanos() * servers));
     }
 
     static Duration backOff(Duration pause) {

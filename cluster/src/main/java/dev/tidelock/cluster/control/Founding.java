@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
     private static final Duration LONE_FOUNDER_LISTENS = Duration.ofSeconds(2);
+    private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MANY_SERVERS = 32;
+    private static final Duration JOIN_SPREAD_PER_SERVER = Duration.ofMillis(15);
 
     /**
      * Tells a founder of this server, and asks it to pass a heartbeat on. A server whose address has changed needs
@@ -75,7 +78,7 @@ final class Founding {
             }
             String leader = leaders.leader(Shard.CATALOG);
             if (leader != null) {
-                calls.call(leader, Roster.BEAT, beat, Follower.BEAT_TIMEOUT);
+                calls.call(leader, Roster.BEAT, beat, KNOCK_TIMEOUT);
             }
             return true;
         });
@@ -87,6 +90,15 @@ final class Founding {
      * @param fetch takes the latest catalog that any of some servers has, and returns those that answered
      */
     void findCluster(UnaryOperator<Set<String>> fetch, Consumer<List<String>> found) {
+        if (!view.known()
+                && config.expectedServers() > MANY_SERVERS
+                && !config.founders().contains(config.self().peer())) {
+            // So many come at once that each takes its turn, and first tries one founder, to spare the others'
+            // handshakes.
+            Waiting.sleep(Follower.spread(JOIN_SPREAD_PER_SERVER, config.expectedServers()));
+            var _ = fetch.apply(Set.copyOf(
+                    identify(List.of(Follower.anyOf(config.founders()))).values()));
+        }
         // Version 0.1 let a lone founder's cluster grow. Its leaders, if they are up, will call on the founder.
         boolean mayHaveGrown =
                 config.standsAlone() && !config.listen().getAddress().isLoopbackAddress();
@@ -182,6 +194,6 @@ final class Founding {
     }
 
     void knock(Collection<String> founders) {
-        calls.answers(founders, founder -> calls.call(founder, KNOCK, heartbeat.get(), Follower.BEAT_TIMEOUT));
+        calls.answers(founders, founder -> calls.call(founder, KNOCK, heartbeat.get(), KNOCK_TIMEOUT));
     }
 }

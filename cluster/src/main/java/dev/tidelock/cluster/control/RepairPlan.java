@@ -4,12 +4,14 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Staffing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Decides which shards to make and which to move. It has no effect but on the edit. */
@@ -28,11 +30,10 @@ final class RepairPlan {
                 .iterator();
     }
 
-    /** Gives each server a shard: one that a removed server left at its site, or else a new one. */
+    /** Gives each server that needs one a shard: one that a removed server left at its site, or else a new one. */
     static void house(Edit edit, Attendance attendance) {
         Catalog catalog = edit.base();
-        List<Server> homeless =
-                catalog.serversWithoutShard().stream().sorted(Server.IN_ORDER).toList();
+        List<Server> homeless = new Staffing(catalog).waiting();
         if (homeless.isEmpty()) {
             return;
         }
@@ -56,9 +57,12 @@ final class RepairPlan {
         List<String> arrivals = new ArrayList<>();
         catalog.shards().stream().forEach(shard -> arrivals.addAll(arriving(shard, shard.intended())));
         CopyPlacer placer = new CopyPlacer(catalog, attendance);
+        Set<Integer> used = catalog.loads(_ -> true).keySet();
         List<Shard> urgentFirst = catalog.shards().stream()
                 .filter(attendance::hasMajority)
-                .sorted(Comparator.comparing(shard -> shard.copies().stream().allMatch(placer::isActive)))
+                .sorted(Comparator.<Shard, Boolean>comparing(
+                                shard -> shard.copies().stream().allMatch(placer::isActive))
+                        .thenComparing(shard -> shard.id() != Shard.CATALOG && !used.contains(shard.id())))
                 .toList();
         for (Shard shard : urgentFirst) {
             Optional<List<String>> target = Optional.empty();

@@ -21,8 +21,6 @@ import org.slf4j.LoggerFactory;
 /** The catalog leader's knowledge of which servers are there, from their heartbeats. It lets them in, too. */
 final class Roster implements Attendance {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
-    private static final Duration HOLD_BEAT = Duration.ofSeconds(1);
-    private static final Duration PRESENT_WITHIN = Duration.ofSeconds(4);
 
     /**
      * A heartbeat. The reply is what the sender lacks of the catalog, and is held back for a while if that is nothing.
@@ -44,7 +42,7 @@ final class Roster implements Attendance {
 
     static final Method<Beat, ByteString> BEAT = new Method<>("beat", Beat.class, ByteString.class);
 
-    private record Heard(long atNanos, long fitAtNanos, Set<Integer> stored) {}
+    private record Heard(long atNanos, long fitAtNanos, Set<Integer> stored, Pace pace) {}
 
     private final MemberConfig config;
     private final CatalogWriter writer;
@@ -76,12 +74,12 @@ final class Roster implements Attendance {
         note(beat);
         everLed.addAll(beat.led());
         if (beat.admitted()) {
-            view.awaitAfter(beat.version(), HOLD_BEAT);
-        } else {
-            // The sender will delete copies on the strength of this reply.
-            writer.confirm();
+            view.awaitAfter(beat.version(), pace(beat.server().id()).hold());
+            return view.sharedDeltaSince(beat.version(), beat.version() + 1);
         }
-        return view.deltaSince(beat.version());
+        // The sender will delete copies on the strength of this reply.
+        writer.confirm();
+        return view.sharedDeltaSince(beat.version(), view.get().version());
     }
 
     private void enrol(Edit edit, Beat beat) {
@@ -123,7 +121,15 @@ final class Roster implements Attendance {
     private void note(Beat beat) {
         String server = beat.server().id();
         long now = System.nanoTime();
-        heard.put(server, new Heard(now, beat.fit() ? now : fitAtNanos(server), beat.stored()));
+        heard.put(
+                server,
+                new Heard(
+                        now, beat.fit() ? now : fitAtNanos(server), beat.stored(), Pace.of(beat, writer.committed())));
+    }
+
+    private Pace pace(String server) {
+        Heard last = heard.get(server);
+        return last == null ? Pace.FASTEST : last.pace();
     }
 
     private long fitAtNanos(String server) {
@@ -134,7 +140,7 @@ final class Roster implements Attendance {
     /** Whether the server has been silent, or unable to keep copies, for longer than that and than a heartbeat takes. */
     boolean uselessFor(String server, Duration span) {
         long nanos = System.nanoTime() - fitAtNanos(server);
-        return nanos > Math.max(span.toNanos(), PRESENT_WITHIN.toNanos());
+        return nanos > Math.max(span.toNanos(), pace(server).presence().toNanos());
     }
 
     /** Whether the shard has had a leader since this term began. */
@@ -153,7 +159,7 @@ final class Roster implements Attendance {
 
     @Override
     public boolean present(String server) {
-        return silence(server).compareTo(PRESENT_WITHIN) < 0;
+        return silence(server).compareTo(pace(server).presence()) < 0;
     }
 
     /** A group first forms with all its copies, and from then on needs only a majority. */

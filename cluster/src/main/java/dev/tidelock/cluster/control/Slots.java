@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.ShardSlot;
@@ -45,6 +46,9 @@ final class Slots {
     }
 
     void makeUsed(Plan plan, Edit edit) {
+        if (unmade.isEmpty()) {
+            return;
+        }
         CopyPlacer placer = new CopyPlacer(catalog, Attendance.EVERYONE);
         plan.parts().forEach(part -> {
             Server home = unmade.get(part.shard());
@@ -55,11 +59,7 @@ final class Slots {
     }
 
     private void offerExisting(String replacing) {
-        Map<Integer, Long> loads = new HashMap<>();
-        catalog.deployments().stream()
-                .filter(deployment -> !deployment.name().equals(replacing))
-                .flatMap(deployment -> deployment.layout().parts().stream())
-                .forEach(part -> loads.merge(part.shard(), part.load(), Long::sum));
+        Map<Integer, Long> loads = catalog.loads(name -> !name.equals(replacing));
         List<Shard> usable =
                 catalog.dataShards().stream().filter(roster::canRun).toList();
         if (usable.isEmpty()) {
@@ -107,8 +107,9 @@ final class Slots {
                 .map(Shard::home)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());
+        Staffing staffing = new Staffing(catalog);
         for (Server server : there) {
-            if (!homes.contains(server.id()) && roster.present(server.id())) {
+            if (!homes.contains(server.id()) && !staffing.inReserve(server.id()) && roster.present(server.id())) {
                 int id = ids.nextInt();
                 unmade.put(id, server);
                 offered.add(new ShardSlot(id, site, server.machine(), true, 0));

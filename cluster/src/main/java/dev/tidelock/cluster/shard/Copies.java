@@ -101,6 +101,10 @@ public final class Copies {
                 .toList();
     }
 
+    boolean anyFailed() {
+        return !failed.isEmpty();
+    }
+
     /** Starts the copies that the catalog gives this server. */
     void startAssigned(Catalog catalog) {
         catalog.shards().stream()

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.replication.Transport;
 import java.io.IOException;
@@ -24,6 +25,10 @@ public final class Steward implements AutoCloseable {
     private static final Duration UNREADY_ROUND_EVERY = Duration.ofMillis(50);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(1);
     private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
+    /** Each save writes the whole view, which grows with the cluster. */
+    private static final Duration SAVE_LATER_PER_SERVER = Duration.ofMillis(25);
+    /** A server with no copies has nothing to do until the catalog changes, which wakes it. */
+    private static final Duration EMPTY_ROUND_EVERY = Duration.ofSeconds(10);
 
     private final String self;
     private final Transport transport;
@@ -44,6 +49,7 @@ public final class Steward implements AutoCloseable {
     // Owned by the thread.
     private long savedVersion;
     private long assignedVersion;
+    private boolean assignedConfirmed;
     private boolean housed;
     private Deadline nextSave = Deadline.after(Duration.ZERO);
     private Deadline chores = Deadline.after(Duration.ZERO);
@@ -117,10 +123,16 @@ public final class Steward implements AutoCloseable {
             } catch (RuntimeException e) {
                 LOG.error("Could not look after this server's copies", e);
             }
-            boolean settling = housed && !health.ready();
-            var _ = Uninterruptibles.tryAcquireUninterruptibly(wake, settling ? UNREADY_ROUND_EVERY : ROUND_EVERY);
+            var _ = Uninterruptibles.tryAcquireUninterruptibly(wake, rest());
             wake.drainPermits();
         }
+    }
+
+    private Duration rest() {
+        if (!health.ready()) {
+            return housed ? UNREADY_ROUND_EVERY : ROUND_EVERY;
+        }
+        return copies.stored().isEmpty() && copies.fit() ? EMPTY_ROUND_EVERY : ROUND_EVERY;
     }
 
     private void round() {
@@ -134,18 +146,20 @@ public final class Steward implements AutoCloseable {
             return;
         }
         boolean choresDue = chores.passed();
-        if (choresDue || catalog.version() != assignedVersion) {
-            assignedVersion = catalog.version();
-            if (nextSave.passed() || savedVersion == 0 || hasNewDuties(catalog)) {
-                save(catalog);
-            }
+        boolean news = catalog.version() != assignedVersion || confirmed != assignedConfirmed;
+        if (nextSave.passed() || (news && (savedVersion == 0 || hasNewDuties(catalog)))) {
+            save(catalog);
+        }
+        if (news || (choresDue && copies.anyFailed())) {
             if (confirmed) {
                 copies.destroyUnassigned(catalog);
             }
             copies.startAssigned(catalog);
             housed = catalog.servers().get(self) != null
-                    && catalog.serversWithoutShard().stream()
-                            .noneMatch(server -> server.id().equals(self));
+                    && !catalog.dataShards().isEmpty()
+                    && (housed || !new Staffing(catalog).isWaiting(self));
+            assignedVersion = catalog.version();
+            assignedConfirmed = confirmed;
         }
         if (choresDue) {
             chores = Deadline.after(CHORES_EVERY);
@@ -168,7 +182,8 @@ public final class Steward implements AutoCloseable {
 
     private void save(Catalog catalog) {
         if (catalog.version() > savedVersion) {
-            nextSave = Deadline.after(SAVE_EVERY);
+            nextSave = Deadline.after(SAVE_EVERY.plus(
+                    SAVE_LATER_PER_SERVER.multipliedBy(catalog.servers().rows().size())));
             try {
                 folder.save(catalog);
                 savedVersion = catalog.version();

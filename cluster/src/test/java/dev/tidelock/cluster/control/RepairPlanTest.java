@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Staffing;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -46,6 +50,52 @@ class RepairPlanTest {
         });
         assertThat(held().values()).allMatch(copies -> copies <= 4);
         assertThat(settle()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000,80,0.307,80", "39,3,0.307,3", "39,3,0.461,6", "24,3,4,24", "9,9,0.1,9"})
+    void aCrowdedMachineRunsOnlyAsManyShardsAsItHasCoresFor(int servers, int machines, double cores, int shards) {
+        enrol(servers, machines, 3, cores);
+
+        assertThat(catalog.dataShards()).hasSize(shards).allMatch(shard -> distinct(shard, Server::site) == 3);
+        assertThat(held()).hasSize(shards);
+        assertThat(settle()).isZero();
+    }
+
+    @Test
+    void aMachineWhoseShardsAreFullGetsAnotherFromItsReserve() {
+        enrol(39, 3, 3, 0.3);
+        Shard full = catalog.dataShards().getFirst();
+        var part = new Layout.PartPlace(full.id(), 2500, List.of());
+        var layout = new Layout(1, "", new Layout.Size(0, 0, 0), List.of(part), Map.of(), List.of(), List.of());
+
+        edit(edit -> edit.put(new Deployment("large", Deployment.Stage.RUNNING, layout, null)));
+        edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));
+
+        assertThat(catalog.dataShards()).hasSize(4);
+        assertThat(catalog.dataShards().getLast().site()).isEqualTo(full.site());
+        assertThat(new Staffing(catalog).waiting()).isEmpty();
+    }
+
+    @Test
+    void aThirdOfAThousandServersVanishAndReturnWithoutWakingTheReserve() {
+        enrol(1000, 80, 3, 0.307);
+        Set<String> working = held().keySet();
+        String[] site = catalog.members().stream()
+                .map(Enrolment::server)
+                .filter(server -> server.site().equals("site0"))
+                .map(Server::id)
+                .toArray(String[]::new);
+
+        setState(Enrolment.State.AWAY, site);
+        assertThat(settle()).isEqualTo(80);
+        assertThat(held()).doesNotContainKeys(site);
+        assertThat(working).containsAll(held().keySet());
+
+        setState(Enrolment.State.ACTIVE, site);
+        settle();
+        assertThat(held().keySet()).isEqualTo(working);
+        assertThat(new Staffing(catalog).waiting()).isEmpty();
     }
 
     @Test
@@ -90,10 +140,14 @@ class RepairPlanTest {
     }
 
     private void enrol(int servers, int machines, int sites) {
+        enrol(servers, machines, sites, 0);
+    }
+
+    private void enrol(int servers, int machines, int sites, double cores) {
         edit(edit -> {
             for (int i = 0; i < servers; i++) {
                 int machine = i % machines;
-                Server server = new Server("s" + i, "site" + machine % sites, "machine" + machine, "", "", "");
+                Server server = new Server("s" + i, "site" + machine % sites, "machine" + machine, "", "", "", cores);
                 edit.put(new Enrolment(server, Enrolment.State.ACTIVE));
             }
         });
