@@ -1,5 +1,6 @@
 package dev.tidelock.replication.transport;
 
+import dev.tidelock.replication.TlsIdentity;
 import dev.tidelock.replication.TransportOptions;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
@@ -9,7 +10,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.File;
 import java.io.IOException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -26,17 +26,12 @@ record MutualTls(SslContext accepting, SslContext dialling) {
     private static final Executor HANDSHAKES = handshakeThreads();
 
     static MutualTls load(TransportOptions.Tls files) throws IOException {
-        File certificate = files.certificate().toFile();
-        File key = files.privateKey().toFile();
+        TlsIdentity identity = TlsIdentity.read(files.certificate(), files.privateKey());
         try {
             return new MutualTls(
-                    build(SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), files),
+                    build(identity.forServer().clientAuth(ClientAuth.REQUIRE), files),
                     // Servers are known by the authority that signed them; their addresses may change.
-                    build(
-                            SslContextBuilder.forClient()
-                                    .keyManager(certificate, key)
-                                    .endpointIdentificationAlgorithm(null),
-                            files));
+                    build(identity.forClient().endpointIdentificationAlgorithm(null), files));
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }

@@ -2,6 +2,7 @@ package dev.tidelock.server.security;
 
 import com.auth0.jwt.algorithms.Algorithm;
 import com.google.common.net.InetAddresses;
+import dev.tidelock.replication.TlsIdentity;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.FileAlreadyExistsException;
@@ -12,16 +13,13 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.Date;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -101,7 +99,7 @@ public final class Authority {
     public static Authority open(Path directory) throws IOException {
         return new Authority(
                 directory,
-                PemFiles.readCertificate(directory.resolve(CERTIFICATE)),
+                TlsIdentity.readCertificates(directory.resolve(CERTIFICATE)).getFirst(),
                 PemFiles.readKey(directory.resolve(KEY)));
     }
 
@@ -141,24 +139,6 @@ public final class Authority {
 
     public Token issueToken(Grants grants, Duration lifetime) {
         return Token.sign(grants, Instant.now().plus(lifetime), Algorithm.ECDSA256(null, (ECPrivateKey) key));
-    }
-
-    static boolean isFor(X509Certificate certificate, String host) throws IOException {
-        try {
-            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-            return names != null
-                    && names.stream()
-                            .anyMatch(name ->
-                                    canonical(String.valueOf(name.get(1))).equals(canonical(host)));
-        } catch (CertificateParsingException e) {
-            throw new IOException("cannot read the names in a server's certificate", e);
-        }
-    }
-
-    private static String canonical(String host) {
-        return InetAddresses.isInetAddress(host)
-                ? InetAddresses.toAddrString(InetAddresses.forString(host))
-                : host.toLowerCase(Locale.ROOT);
     }
 
     private static GeneralNames alternativeNames(List<String> hosts) {

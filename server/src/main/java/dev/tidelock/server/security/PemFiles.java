@@ -1,14 +1,11 @@
 package dev.tidelock.server.security;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PrivateKey;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMParser;
@@ -19,14 +16,6 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 /** Certificates, keys and other secrets on disk. */
 final class PemFiles {
     private PemFiles() {}
-
-    static X509Certificate readCertificate(Path file) throws IOException {
-        try (InputStream in = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-        } catch (CertificateException e) {
-            throw new IOException(file + " is not a certificate: " + e.getMessage(), e);
-        }
-    }
 
     static PrivateKey readKey(Path file) throws IOException {
         try (var parser = new PEMParser(Files.newBufferedReader(file))) {

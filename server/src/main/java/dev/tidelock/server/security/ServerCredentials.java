@@ -1,10 +1,16 @@
 package dev.tidelock.server.security;
 
+import com.google.common.net.InetAddresses;
+import dev.tidelock.replication.TlsIdentity;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 
 /** The folder that {@link Authority#issueServer} makes for one server. It holds nothing that can sign a token. */
 public record ServerCredentials(Path directory) {
@@ -28,8 +34,8 @@ public record ServerCredentials(Path directory) {
     }
 
     /** The settings of a listener for clients, who show a token and no certificate. */
-    public SslContextBuilder tls() {
-        return SslContextBuilder.forServer(certificate().toFile(), key().toFile());
+    public SslContextBuilder tls() throws IOException {
+        return TlsIdentity.read(certificate(), key()).forServer();
     }
 
     /** Checks that the files are there, and that clients who are sent to {@code host} will accept the certificate. */
@@ -40,9 +46,27 @@ public record ServerCredentials(Path directory) {
                         + "; a server's credentials are a folder under servers/ made by `tidelock credentials`");
             }
         }
-        if (!Authority.isFor(PemFiles.readCertificate(certificate()), host)) {
+        if (!isFor(TlsIdentity.readCertificates(certificate()).getFirst(), host)) {
             throw new IOException(certificate() + " is not for '" + host
                     + "', the host that this server gives its clients; issue it again with that host");
         }
+    }
+
+    private static boolean isFor(X509Certificate certificate, String host) throws IOException {
+        try {
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names != null
+                    && names.stream()
+                            .anyMatch(name ->
+                                    canonical(String.valueOf(name.get(1))).equals(canonical(host)));
+        } catch (CertificateParsingException e) {
+            throw new IOException("cannot read the names in a server's certificate", e);
+        }
+    }
+
+    private static String canonical(String host) {
+        return InetAddresses.isInetAddress(host)
+                ? InetAddresses.toAddrString(InetAddresses.forString(host))
+                : host.toLowerCase(Locale.ROOT);
     }
 }

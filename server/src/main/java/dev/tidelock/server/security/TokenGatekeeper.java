@@ -7,6 +7,7 @@ import com.auth0.jwt.exceptions.TokenExpiredException;
 import com.auth0.jwt.interfaces.JWTVerifier;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.tidelock.replication.TlsIdentity;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import java.io.IOException;
@@ -25,7 +26,10 @@ final class TokenGatekeeper implements Gatekeeper {
             CacheBuilder.newBuilder().maximumSize(10_000).build();
 
     TokenGatekeeper(ServerCredentials credentials) throws IOException {
-        if (!(PemFiles.readCertificate(credentials.authorityCertificate()).getPublicKey() instanceof ECPublicKey key)) {
+        if (!(TlsIdentity.readCertificates(credentials.authorityCertificate())
+                        .getFirst()
+                        .getPublicKey()
+                instanceof ECPublicKey key)) {
             throw new IOException(credentials.authorityCertificate() + " was not made by `tidelock credentials`");
         }
         verifier = JWT.require(Algorithm.ECDSA256(key, null))
