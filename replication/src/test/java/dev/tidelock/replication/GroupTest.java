@@ -35,6 +35,25 @@ class GroupTest extends ClusterTest {
     }
 
     @Test
+    void aFollowerThatWasSlowToApplyLearnsOfTheLastCommitInAnIdleGroup() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.commit(1);
+        cluster.assertAllAgree();
+        Server leader = cluster.leader();
+        synchronized (cluster.server(cluster.others(leader.id()).getFirst()).ledger()) {
+            // More commits than the library's queue holds.
+            long term = leader.ledger().leadingTerm();
+            for (int number = 1; number < 2500; number++) {
+                assertThat(leader.append(term, Ledger.record(number, 8))).succeedsWithin(PATIENCE);
+            }
+            Await.throughout(
+                    Duration.ofMillis(500),
+                    () -> assertThat(leader.ledger().leadingTerm()).isEqualTo(term));
+        }
+        cluster.assertAllAgree();
+    }
+
+    @Test
     void anIdleGroupKeepsItsLeaderAndStillNoticesAWipedFollower() throws IOException {
         cluster.start("a", "b", "c");
         cluster.commit(10);

@@ -82,6 +82,27 @@ class MembershipTest extends ClusterTest {
     }
 
     @Test
+    void aServerThatLeftIsWaitedForWhileOnlyOneLogHasItsLeaving() throws IOException {
+        cluster.leader().group().transferLeadership("a").join();
+        cluster.start("d", TestCluster.ABC);
+        Await.eventually(() -> assertThat(cluster.status("d").role()).isEqualTo(GroupStatus.Role.CATCHING_UP));
+        cluster.kill("b");
+        change(ABD);
+        cluster.kill("a", "c", "d");
+        cluster.wipe("d");
+
+        cluster.start("a", "b");
+        cluster.start("d", ABD);
+        Await.eventually(() -> assertThat(cluster.status("d").waitingFor()).startsWith("c to say"));
+        assertThat(cluster.leaders()).isEmpty();
+
+        cluster.start("c");
+        cluster.commit(1);
+        cluster.kill("c");
+        cluster.assertAllAgree();
+    }
+
+    @Test
     void addingAServerThatRunsNoCopyFailsAndChangesNothing() {
         assertThat(cluster.leader().group().changeMembers(ABD))
                 .failsWithin(PATIENCE)

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.ReadOnlyService;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
@@ -29,6 +30,7 @@ final class RaftNode extends NodeImpl {
     private static final VarHandle LEADER_HEARD_AT = field("lastLeaderTimestamp", long.class);
     private static final VarHandle CONFIGURATION = field("conf", ConfigurationEntry.class);
     private static final VarHandle LOG_MANAGER = field("logManager", LogManager.class);
+    private static final VarHandle BALLOT_BOX = field("ballotBox", BallotBox.class);
     private static final VarHandle READ_SERVICE = field("readOnlyService", ReadOnlyService.class);
     private static final MethodHandle ELECTION_TIMEOUT = method("handleElectionTimeout");
     private static final MethodHandle STEP_DOWN = method("increaseTermTo", long.class, Status.class);
@@ -60,6 +62,11 @@ final class RaftNode extends NodeImpl {
     boolean leads() {
         State state = getNodeState();
         return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+    }
+
+    /** The last entry that is applied, or queued to be. Takes none of the node's locks. */
+    long committedIndex() {
+        return ((BallotBox) BALLOT_BOX.get(this)).getLastCommittedIndex();
     }
 
     Members members() {

@@ -25,6 +25,9 @@ final class Receiver {
     private final Run run;
     private final RaftNode node;
 
+    /** What the last heartbeat said was committed. The library accepts that and forgets it, if its queue is full. */
+    private volatile long announcedIndex;
+
     private final class Reply extends RpcRequestClosure {
         final CompletableFuture<byte[]> bytes = new CompletableFuture<>();
 
@@ -65,7 +68,10 @@ final class Receiver {
             return Workers.call(this::answer);
         }
         if (Wire.isPulse(request)) {
-            return !run.health.failed() && Wire.pulseTerm(request) == node.term() && run.elections.stillLeads(from)
+            return !run.health.failed()
+                            && Wire.pulseTerm(request) == node.term()
+                            && run.elections.stillLeads(from)
+                            && node.committedIndex() >= announcedIndex
                     ? CompletableFuture.completedFuture(new byte[0])
                     : CompletableFuture.failedFuture(refusal("needs a full heartbeat"));
         }
@@ -105,6 +111,9 @@ final class Receiver {
     private @Nullable Message append(String from, AppendEntriesRequest request, Reply reply) throws IOException {
         if (request.getTerm() >= node.term()) {
             run.elections.heardFromLeader(from);
+        }
+        if (request.getEntriesCount() == 0) {
+            announcedIndex = Math.min(request.getCommittedIndex(), request.getPrevLogIndex());
         }
         long applied = run.applier.appliedIndex();
         if (request.getEntriesCount() > 0
