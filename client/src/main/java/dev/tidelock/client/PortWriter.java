@@ -50,6 +50,14 @@ public final class PortWriter extends PortSession {
         return session.submit(value, 1, timeout, callback);
     }
 
+    /**
+     * Whether puts are piling up in this process, because the cluster has not answered the earlier ones. More still fit
+     * while there is {@link #room}, but a source that can pause should do so until its next answer.
+     */
+    public boolean isBacklogged() {
+        return session.isBacklogged();
+    }
+
     /** Waits again for a blocking or future put whose outcome was unknown. Putting the value again could double it. */
     public Outcome repeat(long seq, @Nullable Duration timeout) {
         CompletableFuture<Outcome> settled = unknown.getIfPresent(seq);

@@ -97,6 +97,10 @@ final class Session implements Link.Listener {
         return window.unsettled();
     }
 
+    synchronized boolean isBacklogged() {
+        return window.isBacklogged();
+    }
+
     /** How many operations fit the window now. None do once the session is closing. */
     synchronized int room() {
         return failure != null || isClosing() ? 0 : window.room();
@@ -226,6 +230,9 @@ final class Session implements Link.Listener {
         if (puts && response.getCompletedCount() > 0 && window.unsettled() > 0) {
             pacer.answered(nowNanos - window.slot(window.first()).submittedNanos);
         }
+        boolean wasFull = window.flight.isFull();
+        long flightBytes = window.flight.bytes();
+        long waitedNanos = nowNanos - window.slot(window.first()).sentNanos;
         for (Completed run : response.getCompletedList()) {
             done.took(answers.completed(run));
             backOffTicks = 0;
@@ -237,7 +244,8 @@ final class Session implements Link.Listener {
             }
         }
         done.saved(response.getDoneSaved());
-        if (isClosing()) {
+        window.flight.answered(flightBytes, waitedNanos);
+        if (isClosing() || (wasFull && window.unsent() > 0)) {
             flushIn(0);
         }
         wakeCallers();
@@ -293,7 +301,7 @@ final class Session implements Link.Listener {
     private synchronized @Nullable Request nextRequest() {
         flushSoon = false;
         flushLater = false;
-        boolean sendOperations = window.unsent() > 0 && ticks >= backOffUntilTick;
+        boolean sendOperations = ticks >= backOffUntilTick && window.hasSendable(System.nanoTime());
         boolean forget = isClosing() && mayForget();
         if (forgetSent || !(sendOperations || cancelWanted || forget || done.isUnsent()) || !link.isWritable()) {
             return null;

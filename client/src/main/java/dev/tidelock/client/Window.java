@@ -17,8 +17,8 @@ final class Window {
     static final long NO_TIMEOUT = -1;
 
     private static final long MAX_PUT_BYTES = 32 << 20;
-    /** With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB. */
-    static final int MESSAGE_BYTES = 1 << 20;
+    /** Larger messages cost no less for each put, and make a server take in more at once. */
+    static final int MESSAGE_BYTES = 256 << 10;
     /** Timeouts that differ by less travel as one. */
     private static final long TIMEOUT_SLACK_MILLIS = 10;
 
@@ -34,7 +34,11 @@ final class Window {
 
         long submittedNanos;
         long timeoutNanos;
+        /** When a put in flight was first sent. */
+        long sentNanos;
+
         boolean unsent;
+        boolean inFlight;
         boolean settled;
         boolean toldUnknown;
         boolean released;
@@ -44,6 +48,8 @@ final class Window {
             return timeoutNanos == NO_TIMEOUT ? Long.MIN_VALUE : nowNanos - submittedNanos - timeoutNanos;
         }
     }
+
+    final Flight flight = new Flight();
 
     private final int limit;
     private Slot[] slots = {new Slot()};
@@ -86,6 +92,20 @@ final class Window {
         return putBytes >= MAX_PUT_BYTES ? 0 : limit - (int) (next - first);
     }
 
+    /** Whether puts are piling up while they wait for the flight to have room. */
+    boolean isBacklogged() {
+        return flight.isFull() && putBytes > flight.limitBytes() + MESSAGE_BYTES / 4;
+    }
+
+    /** Whether {@link #fill} would find anything. */
+    boolean hasSendable(long nowNanos) {
+        sendFrom = Math.max(sendFrom, first);
+        while (sendFrom < next && !slot(sendFrom).unsent) {
+            sendFrom++;
+        }
+        return sendFrom < next && !isHeldBack(slot(sendFrom), nowNanos);
+    }
+
     boolean holds(long seq) {
         return seq >= first && seq < next;
     }
@@ -121,6 +141,10 @@ final class Window {
         unsettled--;
         if (slot.value != null) {
             putBytes -= slot.value.bytes().size();
+            if (slot.inFlight) {
+                slot.inFlight = false;
+                flight.settled(slot.value);
+            }
             slot.value = null;
         }
     }
@@ -151,13 +175,8 @@ final class Window {
     int fill(Request.Builder request, long nowNanos) {
         int count = 0;
         long bytes = 0;
-        sendFrom = Math.max(sendFrom, first);
-        while (sendFrom < next && bytes < MESSAGE_BYTES) {
+        while (bytes < MESSAGE_BYTES && hasSendable(nowNanos)) {
             Slot head = slot(sendFrom);
-            if (!head.unsent) {
-                sendFrom++;
-                continue;
-            }
             long start = sendFrom;
             long headMillis = remainingMillis(head, nowNanos);
             long timeoutMillis = headMillis;
@@ -165,7 +184,7 @@ final class Window {
             for (; sendFrom < next && bytes < MESSAGE_BYTES; sendFrom++) {
                 Slot slot = slot(sendFrom);
                 long millis = remainingMillis(slot, nowNanos);
-                if (!slot.unsent || !alike(millis, headMillis)) {
+                if (!slot.unsent || !alike(millis, headMillis) || isHeldBack(slot, nowNanos)) {
                     break;
                 }
                 if (puts != null && slot.value != null) {
@@ -174,6 +193,11 @@ final class Window {
                     }
                     puts.addValues(slot.value.bytes());
                     bytes += slot.value.bytes().size();
+                    if (!slot.inFlight) {
+                        slot.inFlight = true;
+                        slot.sentNanos = nowNanos;
+                        flight.sent(slot.value);
+                    }
                 }
                 timeoutMillis = Math.max(timeoutMillis, millis);
                 slot.unsent = false;
@@ -183,6 +207,11 @@ final class Window {
         }
         unsent -= count;
         return count;
+    }
+
+    /** A repeat always goes, as later puts wait for it. So does a put whose time is up, since only a server refuses. */
+    private boolean isHeldBack(Slot slot, long nowNanos) {
+        return flight.isFull() && !slot.inFlight && slot.overdueNanos(nowNanos) < 0;
     }
 
     private static void addRun(

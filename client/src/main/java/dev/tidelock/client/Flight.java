@@ -1,0 +1,64 @@
+package dev.tidelock.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the puts that a session has sent and not had answered. Guarded by the session's lock.
+ *
+ * <p>A put that queues in a server is copied there by every collection, so a long queue slows the server that has to
+ * clear it. The limit therefore doubles in each round trip while answers are prompt, and halves while they are late.
+ * The rest of the queue stays in the client, where it holds the caller back.
+ */
+final class Flight {
+    static final long LEAST_BYTES = 128 << 10;
+    static final long FIRST_BYTES = 512 << 10;
+
+    /** An answer is late if it takes this much longer than the session's fastest. */
+    static final long QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** What a server holds for a put besides its value. */
+    private static final int BYTES_PER_PUT = 64;
+
+    private long limitBytes = FIRST_BYTES;
+    private long bytes;
+    private long fastestNanos = Long.MAX_VALUE;
+
+    long limitBytes() {
+        return limitBytes;
+    }
+
+    /** A put of any size may go while this is false. */
+    boolean isFull() {
+        return bytes >= limitBytes;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    void sent(Payload value) {
+        bytes += weight(value);
+    }
+
+    void settled(Payload value) {
+        bytes -= weight(value);
+    }
+
+    /** Learns from a response, which found {@code bytesBefore} in flight and the oldest put sent that long ago. */
+    void answered(long bytesBefore, long waitedNanos) {
+        long settledBytes = bytesBefore - bytes;
+        if (settledBytes == 0) {
+            return;
+        }
+        fastestNanos = Math.min(fastestNanos, waitedNanos);
+        if (waitedNanos - fastestNanos > QUEUEING_NANOS) {
+            limitBytes = Math.max(LEAST_BYTES, limitBytes - settledBytes / 2);
+        } else if (bytesBefore >= limitBytes / 2) {
+            limitBytes += settledBytes;
+        }
+    }
+
+    private static long weight(Payload value) {
+        return (long) value.bytes().size() + BYTES_PER_PUT;
+    }
+}
