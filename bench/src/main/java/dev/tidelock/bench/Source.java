@@ -9,7 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * Decides when a writer puts new items: at Poisson times, or whenever fewer than its window are outstanding. Runs on
  * its connection's thread.
  *
- * <p>An open loop whose window is full keeps no queue. Its next due time simply stays in the past.
+ * <p>An open loop whose writer is backlogged keeps no queue. Its next due time simply stays in the past.
  */
 final class Source {
     /** A writer that has fallen far behind lets the thread's other clients run between turns of this many puts. */
@@ -102,7 +102,7 @@ final class Source {
 
     private void putWhatIsDue(long nowNanos) {
         for (int turn = 0; turn < PUTS_PER_TURN && dueNanos <= nowNanos && dueNanos < timeline.stopAt; turn++) {
-            if (!writer.hasRoom()) {
+            if (!writer.hasRoom() || writer.isBacklogged()) {
                 return;
             }
             put(dueNanos, nowNanos);

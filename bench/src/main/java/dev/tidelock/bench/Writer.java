@@ -41,6 +41,10 @@ final class Writer {
         return port.room() > 0;
     }
 
+    boolean isBacklogged() {
+        return port.isBacklogged();
+    }
+
     int outstanding() {
         return port.outstanding();
     }
