@@ -68,7 +68,7 @@ final class Expression {
             for (int i = 0; i < arguments.length; i++) {
                 bindings.put(variables.get(i), Items.tree(arguments[i]));
             }
-            Object result = program.trace(bindings, meter);
+            Object result = meter.run(program, bindings);
             if (!meter.exceeded()) {
                 return result;
             }

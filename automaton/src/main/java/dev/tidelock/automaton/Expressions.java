@@ -90,8 +90,10 @@ public final class Expressions {
     private static void screen(CelExpr.CelCall call) {
         if (call.function().equals("matches")) {
             CelConstant pattern = call.args().getLast().constantOrDefault();
-            if (pattern.getKind() == CelConstant.Kind.STRING_VALUE && !Regexes.isSafeToCompile(pattern.stringValue())) {
-                throw new IllegalArgumentException(Regexes.TOO_LARGE);
+            String problem =
+                    pattern.getKind() == CelConstant.Kind.STRING_VALUE ? Regexes.problem(pattern.stringValue()) : null;
+            if (problem != null) {
+                throw new IllegalArgumentException(problem);
             }
         }
     }

@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,26 @@ final class Items {
     private static final int MAX_KEPT_CHARACTERS = 64;
 
     private record Field(String name, Object content) {}
+
+    @SuppressWarnings("serial")
+    private static final class Fields extends LinkedHashMap<String, Object> {
+        @Override
+        public Set<Map.Entry<String, Object>> entrySet() {
+            Meter.walk(size());
+            return super.entrySet();
+        }
+    }
+
+    @SuppressWarnings("serial")
+    private static final class Elements extends ArrayList<Object> {
+        @Override
+        public Object get(int index) {
+            if (index == 0) {
+                Meter.walk(size());
+            }
+            return super.get(index);
+        }
+    }
 
     private Items() {}
 
@@ -112,7 +133,7 @@ final class Items {
     private static Object read(JsonParser parser) throws IOException {
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
-                Map<String, Object> map = new LinkedHashMap<>();
+                Map<String, Object> map = new Fields();
                 for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
                     parser.nextToken();
                     map.put(key, read(parser));
@@ -120,7 +141,7 @@ final class Items {
                 yield map;
             }
             case START_ARRAY -> {
-                List<Object> list = new ArrayList<>();
+                List<Object> list = new Elements();
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     list.add(read(parser));
                 }
@@ -192,7 +213,11 @@ final class Items {
             case Map<?, ?> map -> {
                 json.writeStartObject();
                 for (Map.Entry<?, ?> entry : map.entrySet()) {
-                    json.writeFieldName(String.valueOf(entry.getKey()));
+                    String name = String.valueOf(entry.getKey());
+                    if (!(entry.getKey() instanceof String) && map.containsKey(name)) {
+                        throw new IOException("JSON cannot hold two keys that are both written " + name);
+                    }
+                    json.writeFieldName(name);
                     write(entry.getValue(), json, bytes);
                 }
                 json.writeEndObject();

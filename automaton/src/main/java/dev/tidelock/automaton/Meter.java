@@ -4,7 +4,9 @@ import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.values.CelByteString;
+import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelEvaluationListener;
+import dev.cel.runtime.CelRuntime;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +26,13 @@ final class Meter implements CelEvaluationListener {
     private static final int CHARACTERS_PER_UNIT = 4;
     private static final int COMPARISONS_PER_UNIT = 256;
     private static final int REGEX_STEPS_PER_UNIT = 16;
-    private static final Set<String> SEARCHES = Set.of("contains", "matches");
+    private static final int UNITS_PER_COMPILED_CHARACTER = 64;
+    private static final int WALKED_ELEMENTS_PER_UNIT = 16;
+    /** A duration's parser copies the rest of its text at each part, which costs like searching the text for itself. */
+    private static final Set<String> SEARCHES = Set.of("contains", "matches", "duration");
+
+    private static final ScopedValue<Meter> RUNNING = ScopedValue.newInstance();
+
     private static final Set<String> LOOK_UPS = Set.of("_[_]", "size");
 
     /**
@@ -38,6 +46,7 @@ final class Meter implements CelEvaluationListener {
     private final Tariff tariff;
     private final Map<Long, String> texts = new HashMap<>();
     private long cost;
+    private long walkedElements;
 
     Meter(Tariff tariff) {
         this.tariff = tariff;
@@ -74,8 +83,24 @@ final class Meter implements CelEvaluationListener {
         return new Tariff(Set.copyOf(free), Map.copyOf(searches));
     }
 
+    Object run(CelRuntime.Program program, Map<String, Object> bindings) throws CelEvaluationException {
+        return ScopedValue.where(RUNNING, this).call(() -> program.trace(bindings, this));
+    }
+
+    /**
+     * The library walks all of a list or map each time that an expression names it, even to look up one element, and
+     * tells no listener. So an item's lists and maps report the start of a walk themselves.
+     */
+    static void walk(int elements) {
+        if (RUNNING.isBound()) {
+            Meter meter = RUNNING.get();
+            meter.walkedElements += elements;
+            meter.requireWithinLimit();
+        }
+    }
+
     boolean exceeded() {
-        return cost > MAX_COST;
+        return cost + walkedElements / WALKED_ELEMENTS_PER_UNIT > MAX_COST;
     }
 
     @Override
@@ -94,15 +119,19 @@ final class Meter implements CelEvaluationListener {
     private long searchCost(CelExpr.CelCall search) {
         String sought = text(search.args().getLast());
         long length = text(subject(search)).length();
-        if (search.function().equals("contains")) {
+        if (!search.function().equals("matches")) {
             return length * sought.length() / COMPARISONS_PER_UNIT;
         }
-        if (!Regexes.isSafeToCompile(sought)) {
+        if (Regexes.problem(sought) != null) {
             return MAX_COST;
         }
         int instructions = Math.min(
                 Expressions.MAX_REGEX_INSTRUCTIONS, sought.contains("{") ? Integer.MAX_VALUE : sought.length());
-        return length * instructions / REGEX_STEPS_PER_UNIT;
+        // Only a constant pattern is compiled just once.
+        long compiling = search.args().getLast().getKind() == CelExpr.ExprKind.Kind.CONSTANT
+                ? 0
+                : Regexes.unrolledCharacters(sought) + (long) sought.length() * UNITS_PER_COMPILED_CHARACTER;
+        return compiling + length * instructions / REGEX_STEPS_PER_UNIT;
     }
 
     private static CelExpr subject(CelExpr.CelCall call) {
@@ -128,6 +157,10 @@ final class Meter implements CelEvaluationListener {
                 });
             default -> {}
         }
+        requireWithinLimit();
+    }
+
+    private void requireWithinLimit() {
         if (exceeded()) {
             throw new IllegalStateException(EXCEEDED);
         }

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import dev.tidelock.model.Value;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +77,53 @@ class ExpressionsTest {
         }
         assertThat(apply("value.matches('^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$')", "\"x\""))
                 .isEqualTo("false");
+    }
+
+    @Test
+    void aPatternCannotOverflowTheStackOrHangTheCompiler() throws ExpressionException {
+        String deep = "(".repeat(100_000) + ")".repeat(100_000);
+        for (String pattern : List.of(deep, "(?i)\\u1c80", "(?si:[a-\\\\x{02000}])", "(?i)[а-日]")) {
+            assertThatThrownBy(() -> apply("'a'.matches(value)", '"' + pattern + '"'))
+                    .hasMessageContaining(Meter.EXCEEDED);
+        }
+        assertThatThrownBy(() -> apply("'a'.matches(value)", '"' + "(".repeat(2048) + ")".repeat(2048) + '"'))
+                .hasMessageContaining("program size");
+        assertThat(Expressions.problem("value.matches('(?i)\\u1c88')", VALUE)).contains(Regexes.NO_CASE);
+        assertThat(apply("value.matches('(?i)^[а-я一-龥]+$')", "\"Да日\"")).isEqualTo("true");
+    }
+
+    @Test
+    void workThatTheLibraryDoesNotReportIsBounded() throws ExpressionException {
+        String fields =
+                IntStream.range(0, 50_000).mapToObj("\"%d\":1"::formatted).collect(Collectors.joining(","));
+        String item = "{\"some\":%s,\"list\":%s,\"map\":{%s}}".formatted(list(2_000, "1"), list(100_000, "1"), fields);
+        assertThat(apply("value.some.all(i, value.some[i] == 1)", item)).isEqualTo("true");
+        for (String test : List.of("value.list[i] == 2", "size(value.map) == 2", "value.list.field == 2")) {
+            assertThatThrownBy(() -> apply("value.some.exists(i, " + test + ")", item))
+                    .hasMessageContaining(Meter.EXCEEDED);
+        }
+        assertThatThrownBy(() -> apply("duration(value)", '"' + "1s".repeat(100_000) + '"'))
+                .hasMessageContaining(Meter.EXCEEDED);
+        String patterns = list(200, '"' + "a{1000}".repeat(70) + '"');
+        assertThatThrownBy(() -> apply("value.exists(p, 'a'.matches(p))", patterns))
+                .hasMessageContaining(Meter.EXCEEDED);
+    }
+
+    private static String list(int size, String element) {
+        return Collections.nCopies(size, element).toString();
+    }
+
+    @Test
+    void arithmeticNeitherWrapsNorMixesTypes() throws ExpressionException {
+        assertThatThrownBy(() -> apply("value + 1", "9223372036854775807")).hasMessageContaining("overflow");
+        assertThatThrownBy(() -> apply("value * 1.5", "10")).hasMessageContaining("overload");
+        assertThat(apply("double(value) * 1.5", "10")).isEqualTo("15.0");
+    }
+
+    @Test
+    void aResultNeverRepeatsAKey() throws ExpressionException {
+        assertThat(apply("{1: value, '2': value}", "0")).isEqualTo("{\"1\":0,\"2\":0}");
+        assertThatThrownBy(() -> apply("{1: value, '1': value}", "0")).hasMessageContaining("two keys");
     }
 
     @Test

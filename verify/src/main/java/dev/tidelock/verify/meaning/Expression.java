@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.UnsignedLong;
-import com.google.protobuf.ByteString;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
@@ -17,13 +16,16 @@ import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.SimpleType;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
-import dev.cel.extensions.CelExtensions;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,8 +44,6 @@ public final class Expression {
     private static final Cel CEL = CelFactory.standardCelBuilder()
             .setOptions(OPTIONS)
             .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
-            .addCompilerLibraries(CelExtensions.strings(), CelExtensions.math(), CelExtensions.bindings())
-            .addRuntimeLibraries(CelExtensions.strings(), CelExtensions.math())
             .build();
     private static final LoadingCache<Source, Expression> COMPILED =
             CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(Expression::new));
@@ -101,22 +101,17 @@ public final class Expression {
     }
 
     public Value apply(List<Value> arguments) throws ExpressionFailure {
-        Object result = run(arguments);
-        if (result instanceof CelByteString bytes) {
-            return new Value(ByteString.copyFrom(bytes.toByteArray()), true);
-        }
-        return new Value(Json.write(toJson(result)), false);
+        return new Value(Json.write(toJson(run(arguments))), false);
     }
 
     private Object run(List<Value> arguments) throws ExpressionFailure {
         Map<String, Object> bound = new HashMap<>();
         for (int index = 0; index < arguments.size(); index++) {
             Value argument = arguments.get(index);
-            bound.put(
-                    variables.get(index),
-                    argument.opaque()
-                            ? CelByteString.of(argument.bytes().toByteArray())
-                            : toCel(Values.tree(argument)));
+            if (argument.opaque()) {
+                throw new ExpressionFailure("opaque bytes are not JSON");
+            }
+            bound.put(variables.get(index), toCel(Values.tree(argument)));
         }
         try {
             return program.eval(bound);
@@ -148,6 +143,12 @@ public final class Expression {
             case Boolean _, Long _, String _ -> result;
             case Double number when Double.isFinite(number) -> number;
             case UnsignedLong number -> number.bigIntegerValue();
+            case CelByteString bytes -> Base64.getEncoder().encodeToString(bytes.toByteArray());
+            case Instant time -> time.toString();
+            case Duration span -> {
+                BigDecimal seconds = BigDecimal.valueOf(span.getNano(), 9).add(new BigDecimal(span.getSeconds()));
+                yield seconds.stripTrailingZeros().toPlainString() + "s";
+            }
             case NullValue _, com.google.protobuf.NullValue _ -> Json.MAPPER.nullNode();
             case List<?> elements -> {
                 List<Object> list = new ArrayList<>();
@@ -159,7 +160,9 @@ public final class Expression {
             case Map<?, ?> fields -> {
                 Map<String, Object> object = new LinkedHashMap<>();
                 for (Map.Entry<?, ?> field : fields.entrySet()) {
-                    object.put(field.getKey().toString(), toJson(field.getValue()));
+                    if (object.put(field.getKey().toString(), toJson(field.getValue())) != null) {
+                        throw new ExpressionFailure("the result repeats the key " + field.getKey());
+                    }
                 }
                 yield object;
             }

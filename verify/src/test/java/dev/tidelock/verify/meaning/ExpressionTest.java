@@ -27,7 +27,15 @@ class ExpressionTest {
         assertThat(Expression.overItem("value").apply(List.of(item))).isEqualTo(item);
         assertThat(Expression.overItem("value == null").holds(Value.NULL)).isTrue();
         assertThat(Expression.overItem("null").apply(List.of(item))).isEqualTo(Value.NULL);
-        assertThat(Expression.overItem("b'x'").apply(List.of(item)).opaque()).isTrue();
+    }
+
+    @Test
+    void bytesAndTimesBecomeStringsAndOpaqueItemsFail() throws ExpressionFailure {
+        Expression strings = Expression.overItem("[b'ab', timestamp(value), duration('-1500ms'), duration('10s')]");
+        assertThat(strings.apply(List.of(Value.json("\"2020-01-01T01:00:00+01:00\""))))
+                .isEqualTo(Value.json("[\"YWI=\",\"2020-01-01T00:00:00Z\",\"-1.5s\",\"10s\"]"));
+        assertThatThrownBy(() -> Expression.overItem("true").holds(new Value(Value.NULL.bytes(), true)))
+                .isInstanceOf(ExpressionFailure.class);
     }
 
     @Test
