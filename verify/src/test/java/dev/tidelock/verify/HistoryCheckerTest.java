@@ -59,6 +59,17 @@ class HistoryCheckerTest {
                     "own",
                     "(a, x) { own(a, x) }"
                             + "\nown(a?, b!) { #RBA {a, ~b} $m = *, $m' = a {~a, b} $m != 0, b = 2 / $m, $m' = * }"),
+            Map.entry(
+                    "divide",
+                    "(a, x) { fifo1(a, m) over(m, n) transformer<\"2 / (value - 1)\">(n, x) }"
+                            + "\nover(a?, b!) { #RBA {a, b} a != 0, b = 4 / a }"),
+            Map.entry(
+                    "sum",
+                    "(a, x) { fifo1(a, m) sum(m, x) }"
+                            + "\nsum(a?, b!) { #RBA $s = 0; {a, b} b = 6 / ($s + a), $s' = $s + a }"),
+            Map.entry(
+                    "ratio",
+                    "(a, b, x) { fifo1(a, m) over(m, b, x) }" + "\nover(a?, b?, c!) { #RBA {a, b, c} c = a / b }"),
             Map.entry("fork", "(a, x, y) { sync(a, x) sync(a, y) }"),
             Map.entry("apart", "(a, b, x, y) { sync(a, x) sync(b, y) }"),
             Map.entry("queue", "(a, x) { fifo<2>(a, x) }"),
@@ -166,6 +177,13 @@ class HistoryCheckerTest {
             own    |                       | a "text" 0 9 s; a 1 20 29 t; x 2 30 39 u
             own    | NOT_ALLOWED           | a 2 0 9 s; a 1 20 29 t; x 2 30 39 u
             own    | NOT_ALLOWED           | a 0 0 9 s; a 1 20 29 t; x 2 30 39 u
+            divide |                       | a "text" 0 9 s; a 2 20 29 t; x 2 30 39 u
+            divide |                       | a 4 0 9 s; a 2 20 29 t; x 2 30 39 u
+            divide | NOT_ALLOWED           | a 1 0 9 s; a 2 20 29 t; x 2 30 39 u
+            divide | NOT_ALLOWED           | a 0 0 9 s; a 2 20 29 t; x 2 30 39 u
+            sum    |                       | a 1 0 9 s; x 6 10 19 t; a -1 20 29 u; a 2 30 39 v; x 2 40 49 w
+            sum    | NOT_ALLOWED           | a -1 0 9 u; a 2 30 39 v; x 3 40 49 w
+            ratio  |                       | a 4 0 9 s; b 0 10 19 ?; a 6 20 29 u
             queue  | INVENTED              | dead-letter 0 50 59 z
             latest |                       | a 1 0 9 s; x 1 10 19 t; x 1 20 29 u; a 2 20 29 v; x 2 30 39 w
             latest | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 1 20 29 u

@@ -133,7 +133,10 @@ class AgreementTest {
         End last = ends.get(step.end(step.uses() - 1));
         if (step.refusal() != null) {
             cases.count("refusal");
-            assertThat(effect.served().keySet()).as("%s", world).singleElement().matches(reference::mayFail);
+            assertThat(effect.served().keySet())
+                    .as("%s", world)
+                    .singleElement()
+                    .matches(put -> reference.mayFail(world.state(), put));
         } else if (last.kind() == End.Kind.PUSH && last.node() == End.NO_NODE) {
             cases.count("dead letter");
             assertThat(step.value(1)).isEqualTo(world.offers(first).getFirst());

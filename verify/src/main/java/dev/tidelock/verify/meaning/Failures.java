@@ -8,8 +8,10 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which items a server may set aside because an expression fails on them. */
 public final class Failures {
@@ -58,10 +60,10 @@ public final class Failures {
 
     /**
      * Whether {@code item}, offered at {@code node}, can get to an expression that fails on it, whether or not the rest
-     * of that step is ready. What an automaton makes of it depends on other items, so any expression in or behind one
-     * is taken to fail.
+     * of that step is ready. An expression that also reads another input of its automaton is taken to fail.
      */
-    public static boolean mayFail(Wiring wiring, int node, Value item) {
+    public static boolean mayFail(
+            Wiring wiring, int node, Value item, Function<CellFailures.Cell, @Nullable Value> cells) {
         ArrayDeque<Visit> open = new ArrayDeque<>(List.of(new Visit(node, item, new BitSet())));
         for (int visits = 0; !open.isEmpty(); visits++) {
             Visit visit = open.remove();
@@ -79,14 +81,22 @@ public final class Failures {
                     continue;
                 }
                 Primitive primitive = wiring.primitive(channel);
-                if (primitive instanceof Primitive.Rules
-                        && fallibleInOrBehind(wiring, channel).findAny().isPresent()) {
-                    return true;
-                }
+                int[] outputs = wiring.outputs(channel);
                 try {
-                    for (Value onward : onward(primitive, visit.item())) {
-                        for (int output : wiring.outputs(channel)) {
-                            open.add(new Visit(wiring.node(output), onward, path));
+                    if (primitive instanceof Primitive.Rules automaton) {
+                        new RuleTrial(
+                                        wiring.wire(reader).index(),
+                                        visit.item(),
+                                        cell -> cells.apply(new CellFailures.Cell(channel, cell)))
+                                .run(
+                                        automaton,
+                                        (onward, output) ->
+                                                open.add(new Visit(wiring.node(outputs[output]), onward, path)));
+                    } else {
+                        for (Value onward : onward(primitive, visit.item())) {
+                            for (int output : outputs) {
+                                open.add(new Visit(wiring.node(output), onward, path));
+                            }
                         }
                     }
                 } catch (ExpressionFailure _) {

@@ -52,17 +52,21 @@ public final class Reference {
     }
 
     /** Whether a put may be refused because an expression fails on its item. */
-    public boolean mayFail(Request put) {
+    public boolean mayFail(State state, Request put) {
         Value item = put.value();
-        return item != null && Failures.mayFail(wiring, wiring.portNode(wiring.port(put.port())), item);
+        return item != null && mayFail(state, wiring.portNode(wiring.port(put.port())), item);
+    }
+
+    private boolean mayFail(State state, int node, Value item) {
+        return Failures.mayFail(wiring, node, item, cell -> state.cell(cell.channel(), cell.index()));
     }
 
     /** The buffers whose oldest item may go to the dead-letter port, which leads to {@link State#popped}. */
     public List<Integer> deadLetters(State state) {
         return state.buffers().keySet().stream()
                 .filter(buffer -> !state.buffer(buffer).isEmpty()
-                        && Failures.mayFail(
-                                wiring,
+                        && mayFail(
+                                state,
                                 wiring.node(wiring.outputs(buffer)[0]),
                                 state.buffer(buffer).getFirst()))
                 .toList();

@@ -1,6 +1,7 @@
 package dev.tidelock.verify.search;
 
 import com.google.common.collect.Iterables;
+import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.CellFailures;
 import dev.tidelock.verify.meaning.Failures;
 import dev.tidelock.verify.meaning.Wiring;
@@ -209,7 +210,7 @@ final class Options {
             if (head != null
                     && aside != null
                     && foresight.viable(aside)
-                    && Failures.mayFail(wiring, wiring.node(wiring.outputs(buffer)[0]), head.value())) {
+                    && Failures.mayFail(wiring, wiring.node(wiring.outputs(buffer)[0]), head.value(), this::content)) {
                 moves.add(aside);
             }
         }
@@ -223,12 +224,14 @@ final class Options {
         return nothingToMove || collect(purpose, number, null, true, moves, limit);
     }
 
+    private @Nullable Value content(CellFailures.Cell cell) {
+        Item content = store.cell(cell.channel(), cell.index());
+        return content == null ? null : content.value();
+    }
+
     private void collectFailingCells(int number, List<Move> moves) {
         Layout.Region region = layout.regions.get(number);
-        Predicate<CellFailures.Cell> fails = CellFailures.at(wiring, region.cellReaders, cell -> {
-            Item content = store.cell(cell.channel(), cell.index());
-            return content == null ? null : content.value();
-        });
+        Predicate<CellFailures.Cell> fails = CellFailures.at(wiring, region.cellReaders, this::content);
         for (int channel : region.fallibleAutomata) {
             for (int cell = 0; cell < store.cellCount(channel); cell++) {
                 Item content = store.cell(channel, cell);

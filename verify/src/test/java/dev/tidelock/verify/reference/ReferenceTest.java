@@ -192,7 +192,7 @@ class ReferenceTest {
         Request put = Request.put("a", "client", text);
         assertThat(reference.steps(reference.initial(), List.of(put, Request.take("b", "client"))))
                 .isEmpty();
-        assertThat(reference.mayFail(put)).isTrue();
+        assertThat(reference.mayFail(reference.initial(), put)).isTrue();
         assertThat(reference.deadLetters(reference.initial())).containsExactly(0);
     }
 
