@@ -3,6 +3,7 @@ package dev.tidelock.treo;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.treo.syntax.TreoParser.ConditionalContext;
 import dev.tidelock.treo.syntax.TreoParser.GroupContext;
@@ -106,9 +107,10 @@ final class Expander {
                 case InstancesContext several -> several.instance().forEach(use -> instantiate(use, scope, owner));
                 case SetContext set -> set(set, scope, owner);
                 case LoopContext loop -> {
-                    for (Datum member : terms.members(loop.term(), scope)) {
-                        group(loop.group(), scope.with(loop.ID().getText(), member), owner);
-                    }
+                    List<Scope> rounds = Lists.transform(
+                            terms.members(loop.term(), scope),
+                            member -> scope.with(loop.ID().getText(), member));
+                    repeat(loop, List.of(loop.group()), rounds, scope, owner);
                 }
                 case ConditionalContext conditional -> choose(conditional, scope, owner);
                 default -> throw new IllegalStateException("not a group: " + group.getClass());
@@ -118,9 +120,23 @@ final class Expander {
     }
 
     private void set(SetContext set, Scope scope, Instance owner) {
-        List<GroupContext> members = set.group();
-        for (Scope inner : set.predicate() == null ? List.of(scope) : predicates.assignments(set.predicate(), scope)) {
-            members.forEach(member -> group(member, inner, owner));
+        List<Scope> rounds = set.predicate() == null ? List.of(scope) : predicates.assignments(set.predicate(), scope);
+        repeat(set, set.group(), rounds, scope, owner);
+    }
+
+    /** Where the first round shows that all of them would make too many channels, the others are not tried. */
+    private void repeat(GroupContext place, List<GroupContext> body, List<Scope> rounds, Scope outer, Instance owner) {
+        int before = net.channelCount();
+        boolean first = true;
+        for (Scope round : rounds) {
+            body.forEach(member -> group(member, round, owner));
+            if (first) {
+                first = false;
+                long foreseen = before + (long) (net.channelCount() - before) * rounds.size();
+                if (foreseen > ConnectorLimits.CHANNELS && Rounds.areAlike(body, rounds, outer)) {
+                    Net.limitChannels(foreseen, place);
+                }
+            }
         }
     }
 

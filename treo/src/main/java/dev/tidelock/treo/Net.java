@@ -62,8 +62,16 @@ final class Net {
     private final List<Service> services = new ArrayList<>();
     private final Map<ParserRuleContext, String> origins = new HashMap<>();
 
+    static void limitChannels(long count, ParserRuleContext place) {
+        Budget.limit(count, ConnectorLimits.CHANNELS, place, "channels in a connector");
+    }
+
+    int channelCount() {
+        return channels.size();
+    }
+
     void addChannel(Primitive primitive, Instance instance) {
-        Budget.limit(channels.size() + 1L, ConnectorLimits.CHANNELS, instance.use, "channels in a connector");
+        limitChannels(channels.size() + 1L, instance.use);
         List<Integer> inputs = new ArrayList<>();
         List<Integer> outputs = new ArrayList<>();
         for (Instance.Boundary end : instance.boundary) {

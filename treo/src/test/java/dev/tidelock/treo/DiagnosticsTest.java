@@ -93,6 +93,30 @@ class DiagnosticsTest {
         assertThat(error(text)).contains("over the limit of", limit);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for i = 1..9999 for j = 1..9999 sync(x[i][j], x[i][j + 1])",
+                "{ { sync(x[i], y[j]) | j : <1..9999> } | i : <1..9999> }"
+            })
+    void aLoopThatMustMakeTooManyChannelsIsRefusedAfterOneRound(String loop) {
+        assertThat(error("t(a) {\n" + loop + " }")).contains(":3:1:", "channels in a connector");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for i = 1..9999 if i = 1 { for j = 1..99 sync(a, a) }",
+                "for i = 1..9999 for j = i * 99..197 sync(a, a)",
+                "for i = 1..9999 each(x[i * 99..197])",
+                "for i = 1..9999 { each(x[i * 99..197]) | k : <1..1> }"
+            })
+    void aLoopWhoseFirstRoundIsItsLargestIsNot(String loop) {
+        assertThat(Sources.compile("t(a) { " + loop + " } each(p[1..n]) { for k = 1..n sync(p[k], p[k]) }")
+                        .channels())
+                .hasSize(99);
+    }
+
     @Test
     void sourceThatMakesNothingGetsTheSmallestAllowance() {
         assertThat(error("t(a) { for i = 1..99999 for j = 1..99999 { } }")).contains("limit of 4,000,000 steps");
