@@ -10,30 +10,15 @@ import dev.tidelock.treo.Treo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Connectors, clusters and views of a plan for the tests. */
 final class Plans {
-    private static final String IMPORTS = Stream.of(
-                    "sync",
-                    "syncdrain",
-                    "lossy",
-                    "filter",
-                    "fifo",
-                    "fifo1",
-                    "fifofull",
-                    "xrouter",
-                    "variable",
-                    "prioritymerger")
-            .map(name -> "import reo." + name + ";")
-            .collect(Collectors.joining());
 
     private Plans() {}
 
     static Connector compile(String text) {
-        return Treo.compileText("t", IMPORTS + text, Map.of());
+        return Treo.compileText("t", Treo.libraryImports() + text, Map.of());
     }
 
     static Connector example(String name, Map<String, String> params) {

@@ -26,7 +26,7 @@ import org.antlr.v4.runtime.Token;
 /** Reads a file and all that it imports. */
 final class Loader {
     private static final String LIBRARY_FILE = "<library>";
-    private static final String LIBRARY_PREFIX = "reo.";
+    static final String LIBRARY_PREFIX = "reo.";
     private static final Supplier<Unit> LIBRARY = Suppliers.memoize(Loader::readLibrary);
 
     private final List<Path> includes;

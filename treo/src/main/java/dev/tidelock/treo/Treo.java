@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Compiles Treo source to a flat connector. Every fault in the input is a {@link TreoException}. */
 public final class Treo {
@@ -25,6 +26,13 @@ public final class Treo {
     /** Compiles the component {@code main} of {@code text}, which may import only from the library. */
     public static Connector compileText(String main, String text, Map<String, String> params) {
         return expand(() -> new Loader(List.of()).loadText(main, text), params);
+    }
+
+    /** One line of source that imports the whole library. */
+    public static String libraryImports() {
+        return Loader.library().definedNames().stream()
+                .map(name -> "import " + Loader.LIBRARY_PREFIX + name + ";")
+                .collect(Collectors.joining("", "", "\n"));
     }
 
     private static Connector expand(Supplier<Unit> source, Map<String, String> params) {

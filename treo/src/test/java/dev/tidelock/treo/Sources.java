@@ -13,10 +13,7 @@ final class Sources {
 
     /** Compiles the component {@code t}. The whole library is imported, on the text's first line. */
     static Connector compile(String text) {
-        String imports = Loader.library().definedNames().stream()
-                .map(name -> "import reo." + name + ";")
-                .collect(Collectors.joining());
-        return Treo.compileText("t", imports + "\n" + text, Map.of());
+        return Treo.compileText("t", Treo.libraryImports() + text, Map.of());
     }
 
     /** Such as {@code Sync(a>b) Fifo(b>c)}. */

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -25,20 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryCheckerTest {
-    private static final String IMPORTS = Stream.of(
-                    "sync",
-                    "syncdrain",
-                    "lossy",
-                    "fifo",
-                    "fifo1",
-                    "fifofull",
-                    "xrouter",
-                    "prioritymerger",
-                    "filter",
-                    "transformer",
-                    "variable")
-            .map(name -> "import reo." + name + ";")
-            .collect(Collectors.joining("\n"));
     private static final String SLOT = "\nslot(a?, b!) { #RBA {a, ~b} $m = *, $m' = a {~a, b} b = $m, $m' = * }";
     private static final Map<String, String> CONNECTORS = Map.ofEntries(
             Map.entry("sync", "(a, x) { sync(a, x) }"),
@@ -90,7 +75,8 @@ class HistoryCheckerTest {
     Path folder;
 
     private static HistoryChecker checker(String name) {
-        Connector connector = Treo.compileText("main", IMPORTS + "\nmain" + CONNECTORS.get(name), Map.of());
+        Connector connector =
+                Treo.compileText("main", Treo.libraryImports() + "\nmain" + CONNECTORS.get(name), Map.of());
         return new HistoryChecker(Map.of("c", connector, "d", connector)).arrivalBound(Duration.ofNanos(10));
     }
 
@@ -231,7 +217,8 @@ class HistoryCheckerTest {
     void saysUndecidedWhenHiddenMovesNeverEnd() {
         Connector counter = Treo.compileText(
                 "main",
-                IMPORTS + "main(x) { fifofull<0>(p, q) transformer<\"value + 1\">(q, r) fifo1(r, p) lossy(p, x) }",
+                Treo.libraryImports()
+                        + "main(x) { fifofull<0>(p, q) transformer<\"value + 1\">(q, r) fifo1(r, p) lossy(p, x) }",
                 Map.of());
         Findings findings = check(new HistoryChecker(Map.of("c", counter)), "x -1 0 9 s");
         assertThat(findings.violations()).isEmpty();

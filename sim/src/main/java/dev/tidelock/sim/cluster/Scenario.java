@@ -112,20 +112,6 @@ record Scenario(Connector connector, Plan plan) {
 
     /** Compiles a component's parameters and body, such as {@code (a, b) { sync(a, b) }}. */
     static Connector compile(String definition) {
-        StringBuilder text = new StringBuilder();
-        for (String component : List.of(
-                "sync",
-                "syncdrain",
-                "lossy",
-                "fifo",
-                "fifo1",
-                "fifofull",
-                "xrouter",
-                "prioritymerger",
-                "filter",
-                "variable")) {
-            text.append("import reo.").append(component).append(";\n");
-        }
-        return Treo.compileText("shape", text + "shape" + definition, Map.of());
+        return Treo.compileText("shape", Treo.libraryImports() + "shape" + definition, Map.of());
     }
 }

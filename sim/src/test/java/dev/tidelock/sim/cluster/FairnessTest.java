@@ -37,16 +37,7 @@ class FairnessTest {
         Lockstep cluster = new Lockstep("(in, x, y, z) { xrouter(in, x, y, z) }", placement);
         List<Service> readers =
                 List.of(cluster.open("y", "p"), cluster.open("z"), cluster.open("y", "q"), cluster.open("x"));
-        for (Service reader : readers.reversed()) {
-            reader.take();
-            cluster.run(20);
-        }
-        Service in = cluster.open("in");
-        for (int item = 0; item < readers.size(); item++) {
-            in.put(Service.item(item));
-            cluster.run(50);
-            assertThat(readers.reversed().get(item).taken).containsExactly(Service.item(item));
-        }
+        assertRoutedInOrder(cluster, readers.reversed());
     }
 
     @ParameterizedTest
@@ -54,16 +45,7 @@ class FairnessTest {
     void aRouterServesAPortTwiceIfBothItsReadersAreOlder(String placement) {
         Lockstep cluster = new Lockstep("(in, x, y) { xrouter(in, x, y) }", placement);
         List<Service> readers = List.of(cluster.open("x", "p"), cluster.open("x", "q"), cluster.open("y"));
-        for (Service reader : readers) {
-            reader.take();
-            cluster.run(20);
-        }
-        Service in = cluster.open("in");
-        for (int item = 0; item < readers.size(); item++) {
-            in.put(Service.item(item));
-            cluster.run(50);
-            assertThat(readers.get(item).taken).containsExactly(Service.item(item));
-        }
+        assertRoutedInOrder(cluster, readers);
     }
 
     @ParameterizedTest
@@ -175,6 +157,20 @@ class FairnessTest {
             out.take();
             int wanted = take;
             cluster.runUntil(500, () -> out.completions() == wanted);
+        }
+    }
+
+    /** Each of the readers asks in turn, and only then does the writer begin. */
+    private static void assertRoutedInOrder(Lockstep cluster, List<Service> readers) {
+        for (Service reader : readers) {
+            reader.take();
+            cluster.run(20);
+        }
+        Service in = cluster.open("in");
+        for (int item = 0; item < readers.size(); item++) {
+            in.put(Service.item(item));
+            cluster.run(50);
+            assertThat(readers.get(item).taken).containsExactly(Service.item(item));
         }
     }
 

@@ -13,19 +13,11 @@ import dev.tidelock.treo.Treo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DeadlocksTest {
-    private static final String IMPORTS = Stream.of(
-                    "sync syncdrain fifo fifo1 fifofull filter transformer xrouter prioritymerger lossy"
-                            .concat(" variable sequencer alternator barrier")
-                            .split(" "))
-            .map(name -> "import reo." + name + ";\n")
-            .collect(Collectors.joining());
 
     static List<Part> plan(Connector connector) {
         return Planner.plan("main", 1, connector, List.of(), ShardSlot.madeUp(List.of()))
@@ -33,7 +25,7 @@ class DeadlocksTest {
     }
 
     private static List<Part> plan(String definitions) {
-        return plan(Treo.compileText("main", IMPORTS + definitions, Map.of()));
+        return plan(Treo.compileText("main", Treo.libraryImports() + definitions, Map.of()));
     }
 
     private static Report analyse(String definitions) {
