@@ -3,7 +3,7 @@ package dev.tidelock.bench;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
@@ -15,26 +15,32 @@ final class Progress {
         recorders.add(recorder);
         return recorder;
     });
-    private final LongAdder takes = new LongAdder();
+    private final Queue<AtomicLong> takeCounts = new ConcurrentLinkedQueue<>();
+    private long takesReported;
 
     void put(long waitedMicros) {
         putWaits.get().recordValue(waitedMicros);
     }
 
-    void take() {
-        takes.increment();
+    /** A count for one reader alone, which can thus add to it without an atomic instruction. */
+    AtomicLong newTakeCount() {
+        AtomicLong count = new AtomicLong();
+        takeCounts.add(count);
+        return count;
     }
 
     String line(long second, String phase) {
         Histogram waits = Tally.histogram();
         recorders.forEach(recorder -> waits.add(recorder.getIntervalHistogram()));
+        long takes = takeCounts.stream().mapToLong(AtomicLong::get).sum() - takesReported;
+        takesReported += takes;
         return String.format(
                 Locale.ROOT,
                 "%4d s  %-7s %7d puts %8d takes   p50 %7.1f   p99 %7.1f   max %7.1f ms",
                 second,
                 phase,
                 waits.getTotalCount(),
-                takes.sumThenReset(),
+                takes,
                 waits.getValueAtPercentile(50) / 1e3,
                 waits.getValueAtPercentile(99) / 1e3,
                 waits.getMaxValue() / 1e3);

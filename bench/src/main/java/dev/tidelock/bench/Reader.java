@@ -9,6 +9,7 @@ import dev.tidelock.client.PortReader;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.verify.LiveChecker;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Grants, checks, times and reports one client's takes. Runs on its connection's thread. */
@@ -25,6 +26,7 @@ final class Reader {
     private final @Nullable Relay relay;
     private final History.@Nullable Log log;
     private final StepCounter steps;
+    private final AtomicLong takeCount;
     private final Tally tally = new Tally();
     private final ItemId id = new ItemId();
 
@@ -58,6 +60,7 @@ final class Reader {
         timeline = stage.timeline();
         log = stage.log("take", port);
         steps = stage.results().steps(member.entryIndex());
+        takeCount = stage.progress().newTakeCount();
         appetite = Appetite.of(entry);
     }
 
@@ -145,7 +148,7 @@ final class Reader {
         boolean ours = idAt >= 0 && id.run == stage.run();
         checker.took(
                 outcome.seq(), ours ? id.checkedId : LiveChecker.FOREIGN, intact, outcome.step(), sentNanos, nowNanos);
-        stage.progress().take();
+        takeCount.setOpaque(takeCount.getPlain() + 1);
         completedInBurst++;
         if (timeline.isMeasured(nowNanos)) {
             tally.takes++;

@@ -19,6 +19,9 @@ public final class Ledger {
 
         /** Nothing for a put, a take's {@link Value}, or the whole {@link Effect.Use} of a refusal. */
         final @Nullable Object[] contents = new Object[PAGE_OUTCOMES];
+
+        /** Spares a page that is forgotten whole a look at each of its values. */
+        int keptBytes;
     }
 
     private final int end;
@@ -87,15 +90,22 @@ public final class Ledger {
         page.numbers[2 * place] = outcome.step();
         page.numbers[2 * place + 1] = outcome.fingerprint();
         page.contents[place] = outcome.refusal() == null ? outcome.value() : outcome;
-        keptBytes += bytes(page.contents[place]);
+        count(page, bytes(page.contents[place]));
     }
 
     void forgetThrough(long lastSeq) {
         checkState(lastSeq < nextSeq, "done %s passes the unsettled operation %s", lastSeq, nextSeq);
         while (done < lastSeq) {
-            @Nullable Object[] contents = pageOf(++done).contents;
-            keptBytes -= bytes(contents[placeOf(done)]);
-            contents[placeOf(done)] = null;
+            Page page = pageOf(done + 1);
+            int place = placeOf(done + 1);
+            if (done + PAGE_OUTCOMES - place <= lastSeq) {
+                count(page, -page.keptBytes);
+                done += PAGE_OUTCOMES - place;
+            } else {
+                count(page, -bytes(page.contents[place]));
+                page.contents[place] = null;
+                done++;
+            }
         }
         long firstPage = (done + 1) / PAGE_OUTCOMES;
         if (done + 1 == nextSeq) {
@@ -103,6 +113,11 @@ public final class Ledger {
         } else {
             pages.dropBefore(firstPage);
         }
+    }
+
+    private void count(Page page, int moreBytes) {
+        page.keptBytes += moreBytes;
+        keptBytes += moreBytes;
     }
 
     private Page pageOf(long seq) {

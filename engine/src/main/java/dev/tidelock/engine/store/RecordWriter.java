@@ -60,7 +60,7 @@ public final class RecordWriter {
     private void encode(Effect effect) throws IOException {
         switch (effect) {
             case Effect.Use use -> {
-                numbers(Format.USE);
+                number(Format.USE);
                 use(use);
             }
             case Effect.Select select -> numbers(Format.SELECT, select.deployment());
@@ -126,9 +126,11 @@ public final class RecordWriter {
         int fields = (use.step() == lastStep ? 0 : Format.OTHER_STEP)
                 | (use.fingerprint() == 0 ? 0 : Format.FINGERPRINT)
                 | (refusal == null ? 0 : Format.REFUSAL);
-        numbers(use.end(), use.lane(), fields);
+        number(use.end());
+        number(use.lane());
+        number(fields);
         if (use.step() != lastStep) {
-            numbers(use.step() - lastStep);
+            number(use.step() - lastStep);
             lastStep = use.step();
         }
         if (use.fingerprint() != 0) {
@@ -142,14 +144,14 @@ public final class RecordWriter {
 
     private void value(@Nullable Value value) throws IOException {
         if (value == null) {
-            numbers(Format.NO_VALUE);
+            number(Format.NO_VALUE);
             return;
         }
         Integer earlier = values.putIfAbsent(value, values.size());
         if (earlier != null) {
-            numbers(Format.FIRST_EARLIER_VALUE + (long) earlier);
+            number(Format.FIRST_EARLIER_VALUE + (long) earlier);
         } else {
-            numbers(value.opaque() ? Format.NEW_OPAQUE : Format.NEW_JSON);
+            number(value.opaque() ? Format.NEW_OPAQUE : Format.NEW_JSON);
             out.writeBytesNoTag(value.bytes());
         }
     }
@@ -167,7 +169,11 @@ public final class RecordWriter {
 
     private void numbers(long... numbers) throws IOException {
         for (long number : numbers) {
-            out.writeSInt64NoTag(number);
+            number(number);
         }
+    }
+
+    private void number(long number) throws IOException {
+        out.writeSInt64NoTag(number);
     }
 }
