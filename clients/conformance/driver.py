@@ -7,6 +7,7 @@ A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fi
     open {session, kind, port, client?, startingAt?, window?, keepOutcomes?}
     put {session, value, timeoutMs?}, take {session, timeoutMs?}, repeat {session, seq, timeoutMs?}: one outcome
     submit {session, values}: starts puts; outcomes: waits for all that were started
+    kept {session}: lists a writer's kept outcomes
     consume {session, count}: subscribes, acknowledges each item and lists the outcomes
     acknowledge {session, seq}, cancel {session}, save {session}, close {session}
     flood {session, value, count}, drain {session, count}, clock: for timing

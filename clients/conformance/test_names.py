@@ -46,6 +46,26 @@ class Names(Case):
         self.assertEqual(again[2]["value"], as_json("d"))
 
     @for_each_client
+    def test_a_restarted_writer_reads_its_kept_outcomes(self, driver: Driver) -> None:
+        give, get = self.cluster.new_meeting()
+        doomed = Driver(driver.language)
+        self.addCleanup(doomed.crash)
+        first = self.cluster.connect(doomed).writer(give, client="crane", keepOutcomes=True)
+        self.assertEqual(first.call("kept"), [])
+        heard = [first.put("nobody takes this", timeoutMs=0)]
+        first.call("submit", values=[as_json(number) for number in range(3_000)])
+        driver.reader(get).call("consume", count=3_000)
+        heard += doomed.call("outcomes")
+        doomed.crash()
+
+        again = driver.writer(give, client="crane")
+        self.assertEqual(field("outcome", heard[:2]), ["refused", "completed"])
+        self.assertEqual(again.call("kept"), heard)
+        again.put("releases them", timeoutMs=0)
+        again.call("save")
+        self.assertEqual(again.call("kept"), [])
+
+    @for_each_client
     def test_opening_a_name_ends_its_other_session(self, driver: Driver) -> None:
         give, _ = self.cluster.new_meeting()
         older = driver.writer(give, client="crane")

@@ -77,6 +77,7 @@ public final class Driver {
             case "put" -> reply = describe(((PortWriter) session).put(payload(command.get("value")), timeout));
             case "take" -> reply = describe(((PortReader) session).take(timeout));
             case "repeat" -> reply = describe(((PortWriter) session).repeat(seq, timeout));
+            case "kept" -> reply = ((PortWriter) session).keptOutcomes().stream().map(Driver::describe).toList();
             case "submit" -> command.get("values").forEach(value -> submit((PortWriter) session, payload(value)));
             case "outcomes" -> {
                 reply = started.stream().map(CompletableFuture::join).toList();

@@ -76,6 +76,7 @@ const commands: Record<string, (command: Command) => unknown> = {
   put: async (command) => describe(await writer(command).put(toValue(command.value), command)),
   take: async (command) => describe(await reader(command).take(command)),
   repeat: async (command) => describe(await writer(command).repeat(command.seq, command)),
+  kept: async (command) => (await writer(command).keptOutcomes()).map(describe),
   submit(command) {
     for (const value of command.values) started.push(writer(command).put(toValue(value)).then(describe, failure));
   },

@@ -82,6 +82,9 @@ class Driver:
     async def repeat(self, command: Json) -> Json:
         return await self._timed_call(command, "repeat", command["seq"])
 
+    async def kept(self, command: Json) -> list[Json]:
+        return [describe(outcome) for outcome in await result_of(self.sessions[command["session"]].kept_outcomes())]
+
     async def submit(self, command: Json) -> None:
         writer = self.sessions[command["session"]]
         self.started += [await result_of(writer.submit(to_value(value))) for value in command["values"]]
@@ -147,7 +150,7 @@ async def main() -> None:
             reply = await getattr(driver, command["do"])(command)
         except (TidelockError, ValueError) as error:
             reply = failure(error)
-        print(json.dumps(reply or {}), flush=True)
+        print(json.dumps({} if reply is None else reply), flush=True)
     await driver.disconnect({})
 
 

@@ -1,7 +1,8 @@
 import { TidelockError } from "./errors.js";
+import { readKeptPuts } from "./kept.js";
 import type { Session } from "./session.js";
 import { Subscription } from "./subscription.js";
-import { type Outcome, type Taken, type TakeOutcome, toPayload } from "./values.js";
+import { type Completed, type Outcome, type Refused, type Taken, type TakeOutcome, toPayload } from "./values.js";
 import { type Caller, Operation } from "./window.js";
 import { toNumber } from "./wire.js";
 
@@ -102,6 +103,11 @@ export class Writer extends PortSession {
       if (operation.caller) throw new RangeError(`put ${seq} on ${this.port} is being repeated already`);
       this.session.inherit(operation, caller, deadlineMs);
     });
+  }
+
+  /** The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them. */
+  keptOutcomes(): Promise<(Completed | Refused)[]> {
+    return readKeptPuts(this.session);
   }
 }
 

@@ -25,7 +25,6 @@ export class Session implements Listener {
   atOpen: Opened | undefined;
   failure: TidelockError | undefined;
 
-  readonly #servers: Servers;
   readonly #puts: boolean;
   readonly #done: Done;
   readonly #link: Link;
@@ -44,12 +43,11 @@ export class Session implements Listener {
   #forgetSent = false;
 
   constructor(
-    servers: Servers,
+    readonly servers: Servers,
     readonly port: string,
     readonly settings: SessionSettings,
     puts: boolean,
   ) {
-    this.#servers = servers;
     this.#puts = puts;
     this.window = new Window(settings.window);
     this.answers = new Answers(this.window, puts);
@@ -260,7 +258,7 @@ export class Session implements Listener {
       this.#hasTimeouts = this.answers.expire(nowMs, this.#link.trouble()) || this.#backlog.length > 0;
     }
     if (ticks === this.#backOffUntil || (ticks % LAZY_DONE_TICKS === 0 && this.#done.isUnsent())) this.#flushSoon();
-    const { addresses, connectTimeoutMs } = this.#servers.settings;
+    const { addresses, connectTimeoutMs } = this.servers.settings;
     if (this.atOpen === undefined && ticks * TICK_MS > connectTimeoutMs) {
       this.end(new TidelockError("UNREACHABLE", `cannot open ${this.port} at ${addresses}: ${this.#link.trouble()}`));
     } else if (ticks - (this.#closingSince ?? ticks) > CLOSE_TICKS) {

@@ -7,7 +7,7 @@ from typing import TypeVar, cast
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter
 from tidelock._threads import NETWORK, Pending
-from tidelock._values import Completed, Outcome
+from tidelock._values import Completed, Outcome, Refused
 from tidelock._window import Operation, Promise
 
 _Self = TypeVar("_Self", bound="_Blocking")
@@ -59,6 +59,10 @@ class Writer(PortWriter, _Blocking):
         outcome: Pending[Outcome] = Pending()
         self._repeat(seq, timeout, outcome)
         return outcome.result()
+
+    def kept_outcomes(self) -> list[Completed | Refused]:
+        """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
+        return NETWORK.run(self._kept_outcomes())
 
 
 class Reader(PortReader, _Blocking):

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 from tidelock._errors import Code, TidelockError
+from tidelock._kept import KeptPuts
 from tidelock._options import ClusterOptions, SessionOptions
 from tidelock._servers import Servers
 from tidelock._session import Session
@@ -84,6 +85,9 @@ class PortSession:
 
 
 class PortWriter(PortSession):
+    async def _kept_outcomes(self) -> list[Completed | Refused]:
+        return await KeptPuts(self._session).read()
+
     def _start(self, value: object, timeout: float | None, promise: Promise) -> tuple[Operation, Promise | None]:
         operation = Operation(to_payload(value), promise, _deadline(timeout))
         return operation, self._session.submit(operation, self._new_promise)

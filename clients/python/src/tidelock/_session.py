@@ -44,7 +44,7 @@ class Session:
         self.opened = asyncio.Event()
         self.ended = asyncio.Event()
         self._puts = puts
-        self._servers = servers
+        self.servers = servers
         self._done = Done(self.window, None)
         # Operations that wait for room, each with the promise of its admission.
         self._backlog: deque[tuple[Operation, Promise]] = deque()
@@ -256,7 +256,7 @@ class Session:
                 self.flush()
             expects_answers = self.window.unsettled > 0 or self.closing_since is not None or bool(self._done.waiters)
         self._deliver()
-        cluster = self._servers.options
+        cluster = self.servers.options
         if not self.opened.is_set() and self._ticks * TICK_SECONDS > cluster.connect_timeout:
             place = f"{self.port} at {','.join(cluster.addresses)}"
             self.end(TidelockError(Code.UNREACHABLE, f"cannot open {place}: {self._link.trouble()}"))

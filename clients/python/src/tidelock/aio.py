@@ -7,7 +7,7 @@ from typing import TypeVar, cast
 
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter
-from tidelock._values import Completed, Outcome
+from tidelock._values import Completed, Outcome, Refused
 from tidelock._window import Operation, Promise
 
 __all__ = ["Reader", "Tidelock", "Writer", "connect"]
@@ -60,6 +60,10 @@ class Writer(PortWriter, _Awaiting):
         outcome: asyncio.Future[Outcome] = asyncio.Future()
         self._repeat(seq, timeout, outcome)
         return await outcome
+
+    async def kept_outcomes(self) -> list[Completed | Refused]:
+        """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
+        return await self._kept_outcomes()
 
 
 class Reader(PortReader, _Awaiting):
