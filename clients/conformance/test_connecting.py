@@ -24,6 +24,25 @@ class Connecting(Case):
             with self.rejects("UNAUTHENTICATED"):
                 self.cluster.connect(driver, token=token).writer("lanes/in[1]")
 
+    @for_each_client
+    def test_a_token_may_end_as_its_file_does(self, driver: Driver) -> None:
+        token = self.cluster.environment["TIDELOCK_TOKEN"]
+        self.assertEqual(self.cluster.connect(driver, token=f"{token}\r\n").writer("lanes/in[1]").opened["nextSeq"], 1)
+        with self.rejects("ARGUMENT: the token has a space"):
+            self.cluster.connect(driver, token=f"Bearer {token}")
+
+    def test_a_handshake_that_hangs_does_not_keep_the_process_alive(self) -> None:
+        """Like a paused server, this socket accepts connections and says nothing."""
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            for language in DRIVERS:
+                with self.subTest(language):
+                    driver = Driver(language)
+                    self.addCleanup(driver.crash)
+                    self.cluster.connect(driver, cluster=f"127.0.0.1:{silent.getsockname()[1]}", connectTimeoutMs=500)
+                    with self.rejects("UNREACHABLE"):
+                        driver.writer("lanes/in[1]")
+                    driver.stop()
+
     def test_a_token_has_only_its_rights(self) -> None:
         token = self.cluster.token("--client=crane-*", "--put=lanes/*")
         for driver in self.drivers:

@@ -1,6 +1,13 @@
-import { isIP } from "node:net";
+import { isIP, type Socket } from "node:net";
 import { checkServerIdentity } from "node:tls";
-import { type ChannelOptions, Client, type ClientDuplexStream, credentials, Metadata } from "@grpc/grpc-js";
+import {
+  type ChannelCredentials,
+  type ChannelOptions,
+  Client,
+  type ClientDuplexStream,
+  credentials,
+  Metadata,
+} from "@grpc/grpc-js";
 import type { ClusterSettings } from "./options.js";
 import { decode, encode, type Request, type Response } from "./wire.js";
 
@@ -18,6 +25,33 @@ const CHANNEL_OPTIONS: ChannelOptions = {
 
 export type Call = ClientDuplexStream<Request, Response>;
 
+/**
+ * Closing a channel does not end a TLS handshake, and one with a paused server would keep the process running for good.
+ * The hook is the one through which gRPC's own extensions add kinds of credentials.
+ */
+function endHandshakesOnClose(security: ChannelCredentials): void {
+  const createConnector = security._createSecureConnector.bind(security);
+  security._createSecureConnector = (...settings) => {
+    const connector = createConnector(...settings);
+    const handshakes = new Set<Socket>();
+    let closed = false;
+    return {
+      connect(socket) {
+        if (closed) return Promise.reject(new Error("the channel is closed"));
+        handshakes.add(socket);
+        return connector.connect(socket).finally(() => handshakes.delete(socket));
+      },
+      destroy() {
+        closed = true;
+        for (const socket of handshakes) socket.destroy();
+        connector.destroy();
+      },
+      waitForReady: () => connector.waitForReady(),
+      getCallCredentials: () => connector.getCallCredentials(),
+    };
+  };
+}
+
 function dial(address: string, authorityPem: Buffer | undefined): Client {
   const target = `dns:${address}`;
   if (authorityPem === undefined) return new Client(target, credentials.createInsecure(), CHANNEL_OPTIONS);
@@ -27,6 +61,7 @@ function dial(address: string, authorityPem: Buffer | undefined): Client {
   const security = credentials.createSsl(authorityPem, null, null, {
     checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
   });
+  endHandshakesOnClose(security);
   const standIn = isIP(host) ? { "grpc.ssl_target_name_override": "tidelock.invalid" } : {};
   return new Client(target, security, { ...CHANNEL_OPTIONS, ...standIn });
 }

@@ -8,6 +8,7 @@ import dev.tidelock.client.proto.TraceRequest;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -117,7 +118,14 @@ public final class AdminClient {
 
     private static <T> ClientCall<T, AdminReply> start(
             ManagedChannel channel, MethodDescriptor<T, AdminReply> method, T request, BlockingQueue<Object> events) {
-        ClientCall<T, AdminReply> call = channel.newCall(method, CallOptions.DEFAULT);
+        // If the caller is itself serving a gRPC call, that call's end would cancel each of our attempts.
+        Context callers = Context.ROOT.attach();
+        ClientCall<T, AdminReply> call;
+        try {
+            call = channel.newCall(method, CallOptions.DEFAULT);
+        } finally {
+            Context.ROOT.detach(callers);
+        }
         call.start(
                 new ClientCall.Listener<>() {
                     @Override

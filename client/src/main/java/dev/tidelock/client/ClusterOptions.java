@@ -1,5 +1,6 @@
 package dev.tidelock.client;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
@@ -26,6 +27,11 @@ public record ClusterOptions(
 
     public ClusterOptions {
         addresses = List.copyOf(addresses);
+        // gRPC drops a header that has a line end, and logs its bytes.
+        token = token == null ? null : token.strip();
+        if (token != null && !CharMatcher.inRange('!', '~').matchesAllOf(token)) {
+            throw new IllegalArgumentException("the token has a space or a character that is not ASCII");
+        }
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("a cluster needs at least one address, as HOST:PORT");
         }

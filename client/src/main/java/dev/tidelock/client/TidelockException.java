@@ -2,6 +2,7 @@ package dev.tidelock.client;
 
 import dev.tidelock.client.proto.Error;
 import io.grpc.Status;
+import java.io.IOException;
 
 /** A request that the cluster rejected, or that could not be brought to it. The message is meant for people. */
 public final class TidelockException extends RuntimeException {
@@ -67,7 +68,10 @@ public final class TidelockException extends RuntimeException {
             case PERMISSION_DENIED -> Code.FORBIDDEN;
             case NOT_FOUND -> Code.NOT_FOUND;
             case FAILED_PRECONDITION, ALREADY_EXISTS, ABORTED -> Code.CONFLICT;
-            case RESOURCE_EXHAUSTED -> Code.TOO_LARGE;
+            // A server says so when it is busy, and gRPC itself of a message that is too large.
+            case RESOURCE_EXHAUSTED -> describe(status).startsWith("gRPC message") ? Code.TOO_LARGE : Code.TOO_MANY;
+            // A write to a socket that has just closed.
+            case UNKNOWN -> status.getCause() instanceof IOException ? Code.UNREACHABLE : Code.INTERNAL;
             case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> Code.UNREACHABLE;
             default -> Code.INTERNAL;
         };

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.fake.FakeCluster;
 import dev.tidelock.client.proto.Request;
+import io.grpc.Context;
+import io.grpc.Status;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,6 +119,25 @@ class FailoverTest extends ClientFixture {
 
         assertThat(steps).containsExactly("1", "2");
         assertFails(Code.NOT_FOUND, () -> connection.admin().call("dance", "{}"));
+    }
+
+    @Test
+    void anAdminCallOutlivesTheGrpcCallThatItsCallerServes() {
+        try (var served = Context.current().withCancellation()) {
+            served.cancel(null);
+            served.run(() -> assertThat(connection.admin().call("status", "{}")).contains("servers"));
+        }
+    }
+
+    @Test
+    void grpcsAmbiguousStatusesAreToldApart() {
+        assertThat(Stream.of(
+                        Status.RESOURCE_EXHAUSTED.withDescription("this server is busy"),
+                        Status.RESOURCE_EXHAUSTED.withDescription("gRPC message exceeds maximum size 1: 2"),
+                        Status.UNKNOWN.withCause(new ClosedChannelException()),
+                        Status.UNKNOWN))
+                .extracting(status -> TidelockException.of(status).code())
+                .containsExactly(Code.TOO_MANY, Code.TOO_LARGE, Code.UNREACHABLE, Code.INTERNAL);
     }
 
     @Test
