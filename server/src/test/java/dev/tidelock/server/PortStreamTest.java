@@ -214,6 +214,17 @@ class PortStreamTest {
     }
 
     @Test
+    void aFullShardStillHearsItsReaders() throws Exception {
+        try (RawStream stream = open("orders/out")) {
+            shard.fill();
+            stream.send(RawStream.takes(1, 1));
+            stream.send(Request.newBuilder().setDone(1));
+            assertThat(shard.next()).isEqualTo("take 1");
+            assertThat(shard.next()).isEqualTo("done 1");
+        }
+    }
+
+    @Test
     void aClientThatDoesNotReadIsNotReadEither() throws Exception {
         try (RawStream stream = open("orders/out")) {
             answerWithLargest(6);

@@ -146,7 +146,8 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (ping || !batch.rejected().isEmpty()) {
             send(Response.newBuilder().addAllNotCompleted(batch.rejected()).build());
         }
-        if (strideBytes > STRIDE_BYTES || shard.shardIsFull()) {
+        // A reader's requests are not held up by a full shard: its takes and its `done` are what empties one.
+        if (strideBytes > STRIDE_BYTES || (batch.request().getPutsCount() > 0 && shard.shardIsFull())) {
             awaitShard(shard);
         } else {
             readNext();
