@@ -17,6 +17,7 @@ final class Window {
     static final long NO_TIMEOUT = -1;
 
     private static final long MAX_PUT_BYTES = 32 << 20;
+    private static final long BACKLOG_BYTES = 64 << 10;
     /** Larger messages cost no less for each put, and make a server take in more at once. */
     static final int MESSAGE_BYTES = 256 << 10;
     /** Timeouts that differ by less travel as one. */
@@ -94,7 +95,7 @@ final class Window {
 
     /** Whether puts are piling up while they wait for the flight to have room. */
     boolean isBacklogged() {
-        return flight.isFull() && putBytes > flight.limitBytes() + MESSAGE_BYTES / 4;
+        return putBytes > flight.limitBytes() + BACKLOG_BYTES;
     }
 
     /** Whether {@link #fill} would find anything. */
