@@ -6,6 +6,7 @@ tidelock=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../bin/tidelock
 port=${TIDELOCK_PORT:-7400}
 dir=$(mktemp -d)
 bench_pid=
+fault_seconds=12
 trap '[[ -z $bench_pid ]] || kill "$bench_pid"; "$tidelock" down --dir "$dir" >/dev/null 2>&1; rm -rf "$dir"' EXIT
 
 # Takes the options of `up`. Called again, it restarts the servers that are not running.
@@ -34,4 +35,29 @@ finish_bench() {
   report=$(<"$dir/report")
   echo "${report%%,\"entries\"*}}"
   return $code
+}
+
+# Runs a command, and prints the longest wait among the puts that were answered in the next $fault_seconds.
+measure() {
+  local name=$1 first
+  first=$(($(wc -l <"$dir/progress") + 1))
+  SECONDS=0
+  "${@:2}" >&2
+  sleep $((SECONDS < fault_seconds - 4 ? fault_seconds - SECONDS : 4))
+  tail -n "+$first" "$dir/progress" |
+    awk -v name="$name" '/ max / && $(NF - 1) > most { most = $(NF - 1) } END { print name ": longest wait " most " ms" }'
+}
+
+await_measuring() {
+  until grep -q measure "$dir/progress"; do
+    kill -0 "$bench_pid"
+    sleep 0.2
+  done
+}
+
+# Takes a process id.
+pause() {
+  kill -STOP "$1"
+  sleep 4
+  kill -CONT "$1"
 }
