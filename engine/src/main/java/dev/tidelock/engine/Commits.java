@@ -99,6 +99,6 @@ final class Commits {
     }
 
     private void tell(RoundId round, List<Integer> route, int prefix) {
-        region.relay.send(Messages.Notice.Kind.DECISION, round, route, prefix);
+        region.relay.send(Messages.Notice.Kind.DECISION, round, route, prefix, region.decider.isPausing());
     }
 }

@@ -50,6 +50,11 @@ final class Decider {
         this.watch = new Chore(context.timers.afterMillis(10), this::watch);
     }
 
+    /** Whether it is spacing out its rounds, and so will probably send the next one within a few milliseconds. */
+    boolean isPausing() {
+        return pausing;
+    }
+
     boolean hasRoom() {
         return !pausing && stepsInFlight < STEPS_IN_FLIGHT && bytesInFlight < BYTES_IN_FLIGHT;
     }

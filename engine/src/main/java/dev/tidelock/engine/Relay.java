@@ -23,7 +23,9 @@ final class Relay {
         Map<Integer, List<Messages.Share>> byNeighbour = new TreeMap<>();
         for (Messages.Share share : prepare.getSharesList()) {
             if (share.getRouteList().getLast() == shard) {
-                region.voter.prepare(Wire.roundId(region.id, prepare.getRound()), share, Wire.items(prepare));
+                boolean votesLast = prepare.getSharesCount() == 1;
+                region.voter.prepare(
+                        Wire.roundId(region.id, prepare.getRound()), share, Wire.items(prepare), votesLast);
             } else {
                 byNeighbour
                         .computeIfAbsent(nextHop(share.getRouteList()), hop -> new ArrayList<>())
@@ -37,20 +39,31 @@ final class Relay {
     }
 
     void send(Messages.Notice.Kind kind, RoundId round, List<Integer> route, int prefix) {
-        forward(Messages.Notice.newBuilder()
-                .setKind(kind)
-                .setRound(Wire.round(round))
-                .addAllRoute(route)
-                .setPrefix(prefix)
-                .build());
+        send(kind, round, route, prefix, false);
+    }
+
+    /** @param mayWait whether a frame will soon leave the same way, and take the notice along */
+    void send(Messages.Notice.Kind kind, RoundId round, List<Integer> route, int prefix, boolean mayWait) {
+        forward(
+                Messages.Notice.newBuilder()
+                        .setKind(kind)
+                        .setRound(Wire.round(round))
+                        .addAllRoute(route)
+                        .setPrefix(prefix)
+                        .build(),
+                mayWait);
     }
 
     void forward(Messages.Notice notice) {
+        forward(notice, false);
+    }
+
+    private void forward(Messages.Notice notice, boolean mayWait) {
         List<Integer> route = notice.getRouteList();
         if (route.getLast() != shard) {
-            // Nothing waits for the acknowledgement of a whole run.
-            boolean urgent =
-                    notice.getKind() != Messages.Notice.Kind.ACKNOWLEDGEMENT || notice.getPrefix() != Round.WHOLE;
+            // Nothing waits for the acknowledgement of a whole run. News of a short one is always urgent.
+            boolean unhurried = mayWait || notice.getKind() == Messages.Notice.Kind.ACKNOWLEDGEMENT;
+            boolean urgent = !unhurried || notice.getPrefix() != Round.WHOLE;
             region.context.closing.add(() ->
                     region.send(nextHop(route), Messages.Message.newBuilder().setNotice(notice), urgent));
             return;

@@ -51,14 +51,15 @@ final class Voter {
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
     }
 
-    void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items) {
+    /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
+    void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items, boolean votesLast) {
         if (!region.part.store.isAboveMark(round)) {
             return;
         }
         Share share = new Share(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
         int prefix = holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
         Runnable vote = () -> region.relay.send(
-                Messages.Notice.Kind.VOTE, round, share.record.route().reversed(), prefix);
+                Messages.Notice.Kind.VOTE, round, share.record.route().reversed(), prefix, !votesLast);
         if (share.holds.isEmpty()) {
             vote.run();
             return;

@@ -104,10 +104,11 @@ public final class Batch {
 
     /** The last take's seq, or 0 if there is none. */
     long lastTakeSeq() {
-        return request.getTakesList().stream()
-                .mapToLong(run -> run.getFirstSeq() + run.getCount() - 1)
-                .max()
-                .orElse(0);
+        if (request.getTakesCount() == 0) {
+            return 0;
+        }
+        Takes last = request.getTakesList().getLast();
+        return last.getFirstSeq() + last.getCount() - 1;
     }
 
     /** Whether the shard has anything to do: a bare ping is none of its business. */
