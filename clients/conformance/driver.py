@@ -25,8 +25,8 @@ Json = dict[str, Any]
 CLIENTS = Path(__file__).resolve().parent.parent
 PATIENCE_SECONDS = 60
 
-_PYTHON = str(CLIENTS / "python/target/venv/bin/python")
-_JAVA = [
+PYTHON = str(CLIENTS / "python/target/venv/bin/python")
+JAVA = [
     f"{os.environ['JAVA_HOME']}/bin/java",
     "--sun-misc-unsafe-memory-access=allow",
     "--enable-native-access=ALL-UNNAMED",
@@ -40,17 +40,17 @@ def _node(name: str) -> list[str]:
 
 
 DRIVERS = {
-    "java": [*_JAVA, "Driver"],
-    "python": [_PYTHON, str(CLIENTS / "conformance/drivers/python_driver.py"), "blocking"],
-    "asyncio": [_PYTHON, str(CLIENTS / "conformance/drivers/python_driver.py"), "asyncio"],
+    "java": [*JAVA, "Driver"],
+    "python": [PYTHON, str(CLIENTS / "conformance/drivers/python_driver.py"), "blocking"],
+    "asyncio": [PYTHON, str(CLIENTS / "conformance/drivers/python_driver.py"), "asyncio"],
     "typescript": _node("driver"),
 }
 
 # For each language: the writer, the take-then-put service and the reader.
 EXAMPLES = {
-    "java": [[*_JAVA, name] for name in ("WriteFile", "IssueReceipts", "KeepLedger")],
+    "java": [[*JAVA, name] for name in ("WriteFile", "IssueReceipts", "KeepLedger")],
     "python": [
-        [_PYTHON, str(CLIENTS / f"examples/python/{name}.py")]
+        [PYTHON, str(CLIENTS / f"examples/python/{name}.py")]
         for name in ("write_file", "issue_receipts", "keep_ledger")
     ],
     "typescript": [_node(name) for name in ("write-file", "issue-receipts", "keep-ledger")],
