@@ -72,6 +72,25 @@ class GroupTest extends ClusterTest {
     }
 
     @Test
+    void aGroupThatHasRestedLongEnoughToDozeKeepsItsLeaderAndStillReplacesASilentOne() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.commit(10);
+        cluster.assertAllAgree();
+        Server leader = cluster.leader();
+        long term = leader.ledger().leadingTerm();
+        Await.throughout(
+                Duration.ofSeconds(13),
+                () -> assertThat(leader.ledger().leadingTerm()).isEqualTo(term));
+        eventually(() -> assertThat(leader.group().status().copies()).allMatch(Copy::caughtUp));
+
+        cluster.mute(leader.id());
+        eventually(() -> assertThat(cluster.leader().id()).isNotEqualTo(leader.id()));
+        cluster.unmute();
+        cluster.commit(10);
+        cluster.assertAllAgree();
+    }
+
+    @Test
     void aRecordForAnotherTermOrAtAFollowerIsRefused() throws IOException {
         cluster.start("a", "b", "c");
         Server leader = cluster.leader();

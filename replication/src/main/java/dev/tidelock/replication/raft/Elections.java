@@ -21,6 +21,8 @@ final class Elections {
     private final Stalls stalls;
     private final Runnable wake;
     private volatile @Nullable String leader;
+    /** How much later than usual the leader has said that it will next be heard. */
+    private volatile long dozeNanos;
 
     // Guarded by this.
     private long heardNanos = System.nanoTime();
@@ -54,7 +56,8 @@ final class Elections {
 
     synchronized void heardFromLeader(String serverId) {
         long now = System.nanoTime();
-        long lateNanos = now - heardNanos - timeoutNanos / JRaftSetup.HEARTBEATS_PER_TIMEOUT;
+        long lateNanos = now - heardNanos - timeoutNanos / JRaftSetup.HEARTBEATS_PER_TIMEOUT - dozeNanos;
+        dozeNanos = 0;
         if (lateNanos > 0 && serverId.equals(lastLeader) && !serverId.equals(self)) {
             stalls.note(lateNanos);
         }
@@ -68,10 +71,11 @@ final class Elections {
     }
 
     /** Hears from a server, if it is the leader already. A copy that has just started has none. */
-    synchronized boolean stillLeads(String serverId) {
+    synchronized boolean stillLeads(String serverId, boolean dozing) {
         boolean known = serverId.equals(leader);
         if (known) {
             heardFromLeader(serverId);
+            dozeNanos = dozing ? Resting.dozeNanos(timeoutNanos) : 0;
         }
         return known;
     }
@@ -125,7 +129,7 @@ final class Elections {
 
     /** How long a leader may be silent. */
     long patienceNanos() {
-        return stalls.patienceNanos(timeoutNanos);
+        return stalls.patienceNanos(timeoutNanos + dozeNanos);
     }
 
     private long givingWayNanos() {

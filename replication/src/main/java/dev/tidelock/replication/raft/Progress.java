@@ -32,8 +32,13 @@ final class Progress {
         this.freshNanos = freshNanos;
     }
 
-    synchronized void heardFrom(String serverId) {
-        followers.computeIfAbsent(serverId, _ -> new Follower()).heardAtNanos = System.nanoTime();
+    void heardFrom(String serverId) {
+        heardFrom(serverId, 0);
+    }
+
+    /** Its silence counts only once {@code excusedNanos} have passed. */
+    synchronized void heardFrom(String serverId, long excusedNanos) {
+        followers.computeIfAbsent(serverId, _ -> new Follower()).heardAtNanos = System.nanoTime() + excusedNanos;
     }
 
     /** How long ago it was last true that a majority, counting this copy, had been heard from since. */

@@ -147,10 +147,10 @@ final class RaftGroup implements Group {
         }
     }
 
-    void pulse() {
+    void pulse(long number) {
         Run run = keeper.run();
         if (run != null) {
-            run.resting.pulse();
+            run.resting.pulse(number);
         }
     }
 

@@ -45,6 +45,7 @@ public final class RaftReplication implements Replication {
 
     // Owned by the thread of the pulses.
     private long pulsedNanos;
+    private long pulseNumber;
 
     public RaftReplication(Transport transport, Path directory, ReplicationOptions options) throws IOException {
         this.transport = transport;
@@ -70,7 +71,8 @@ public final class RaftReplication implements Replication {
         long now = System.nanoTime();
         transport.stalls().note(now - pulsedNanos - intervalNanos);
         pulsedNanos = now;
-        groups.values().forEach(RaftGroup::pulse);
+        long number = pulseNumber++;
+        groups.values().forEach(group -> group.pulse(number));
     }
 
     private CompletableFuture<byte[]> route(String from, byte[] request) {

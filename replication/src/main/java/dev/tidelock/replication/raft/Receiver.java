@@ -68,11 +68,12 @@ final class Receiver {
             return Workers.call(this::answer);
         }
         if (Wire.isPulse(request)) {
+            boolean doze = Wire.offersToDoze(request);
             return !run.health.failed()
                             && Wire.pulseTerm(request) == node.term()
-                            && run.elections.stillLeads(from)
+                            && run.elections.stillLeads(from, doze)
                             && node.committedIndex() >= announcedIndex
-                    ? CompletableFuture.completedFuture(new byte[0])
+                    ? CompletableFuture.completedFuture(new byte[doze ? 1 : 0])
                     : CompletableFuture.failedFuture(refusal("needs a full heartbeat"));
         }
         var reply = new Reply();

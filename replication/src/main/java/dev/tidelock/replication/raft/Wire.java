@@ -24,7 +24,8 @@ import java.util.concurrent.Executor;
 
 /**
  * One group's messages on the transport. A message is the length of the group's id (1 byte), the id, a type (1 byte)
- * and the library's protobuf. Replies have an empty id, the gate's question has no protobuf, and a pulse has only a term.
+ * and the library's protobuf. Replies have an empty id, the gate's question has no protobuf, and a pulse has only
+ * a term, after one more byte if it offers to doze. That byte comes back from a follower that agrees.
  */
 final class Wire {
     /** Heartbeats, votes and questions, which must not queue behind records. */
@@ -93,14 +94,21 @@ final class Wire {
                 .thenApply(Answer::decode);
     }
 
-    /** Succeeds if the server follows this one in the term. */
-    CompletableFuture<byte[]> pulse(String serverId, long term) {
-        ByteBuffer pulse = ByteBuffer.allocate(prefix.length + 1 + Long.BYTES);
-        return transport.request(
-                serverId,
-                CONTROL_CHANNEL,
-                pulse.put(prefix).put(PULSE).putLong(term).array(),
-                Duration.ofNanos(stalls().patienceNanos(CONTROL_TIMEOUT.toNanos())));
+    /** Succeeds if the server follows this one in the term, with whether it now dozes. */
+    CompletableFuture<Boolean> pulse(String serverId, long term, boolean doze) {
+        byte[] offer = new byte[doze ? 1 : 0];
+        ByteBuffer pulse = ByteBuffer.allocate(prefix.length + 1 + offer.length + Long.BYTES);
+        return transport
+                .request(
+                        serverId,
+                        CONTROL_CHANNEL,
+                        pulse.put(prefix).put(PULSE).put(offer).putLong(term).array(),
+                        Duration.ofNanos(stalls().patienceNanos(CONTROL_TIMEOUT.toNanos())))
+                .thenApply(reply -> reply.length > 0);
+    }
+
+    static boolean offersToDoze(byte[] pulse) {
+        return pulse.length > 2 + pulse[0] + Long.BYTES;
     }
 
     static boolean isPulse(byte[] message) {

@@ -24,7 +24,17 @@ class ElectionsTest {
         b.lost("a");
         assertThat(b.wantsLeader()).isTrue();
         assertThat(b.nanosUntilCampaign()).isNotPositive();
-        assertThat(b.stillLeads("a")).isFalse();
+        assertThat(b.stillLeads("a", false)).isFalse();
+    }
+
+    @Test
+    void aDozingCopyWaitsLongerUntilItsLeaderSendsARecord() {
+        Elections b = following("b", "a");
+        long usualNanos = b.patienceNanos();
+        assertThat(b.stillLeads("a", true)).isTrue();
+        assertThat(b.nanosUntilCampaign()).isGreaterThan(usualNanos);
+        b.heardFromLeader("a");
+        assertThat(b.patienceNanos()).isEqualTo(usualNanos);
     }
 
     @Test
