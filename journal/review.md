@@ -11,7 +11,7 @@ A model read the code afresh, after a list of known bugs. Each fix has a test.
 | Clients that opened a port and settled nothing stayed for ever. | They are erased when their last session ends. Writing nothing until the first outcome was passed over: after a failover or a freeze, that record is the only sign that a first take is about to be repeated, and without it a `lossy` would drop. So blank clients are erased only after that second of waiting. |
 | An engine exception in an install was retried for ever, and cost the shard its leader each time. | The catalog's leader first installs each part on a scratch shard, and refuses if that throws. Rolling back was passed over: other new parts may have delivered inherited items already. A fault that depends on the real shard's state, or on a later turn, is not caught. |
 | Two live servers with one id closed each other's connections. | A peer keeps a connection that it has heard within 3 s, unless its address book names the newcomer. A server that moves after a power loss waits those 3 s. |
-| A restarted writer needed its values to read its kept outcomes. | `recall` in the engine and gRPC, `kept` in HTTP's `resume`, and `keptOutcomes()` in Java. |
+| A restarted writer needed its values to read its kept outcomes. | `recall` in the engine and gRPC, `kept` in HTTP's `resume`, and a call in each client. |
 | Runaway Treo took seconds to refuse. | See below. |
 
 ### An end that a step uses is never also its reason
@@ -40,18 +40,55 @@ at a load average of 65 on 32 cores:
 | A loop that makes channels without end | 4.5 s | 3.3 s |
 | 499,000 syncs, which is allowed | 10.0 s | 6.3 s |
 
-A runaway that makes channels cannot be told from the largest connector until it passes the limit.
+In general, a runaway that makes channels cannot be told from the largest connector until it passes the limit. But the rounds of most loops
+differ only in which nodes they name, and then the first round gives the total. Two nested loops of 9,999 are now refused in 0.8 s, start-up
+included (three runs at a load average of 61). Guessing from the first round of any loop was passed over: it would refuse a triangle that starts
+at its wide end. A recursion, or a loop whose variable sets a range or a parameter, still runs to the limit.
+
+### Dead letters behind rules
+
+The checker let a buffer's item vanish whenever an `#RBA` component after it had an expression in or behind it. It now runs the rules on the
+item and the cells as they are, and follows the results. It stays lenient only where one expression also reads another input. The servers'
+own dead letters still pass, in `AgreementTest` and the simulator.
 
 ## Assumptions about libraries
 
-CEL was probed with 33 expressions. SOFAJRaft 1.4.1 was read in its source; gRPC's use was read, and one call probed.
+| Library | What was read |
+|---|---|
+| CEL 0.15.0 | No source of that version could be had, so its jars were decompiled: the planner's evaluation, value conversion, equality, comparison and arithmetic, `matches`, conversions and times. Its default options were read in the source of 0.13.1. |
+| grpc-java 1.85.1 | The source of 1.85.0-SNAPSHOT (5fda0c7), the nearest to be had: server and client calls, stream states, the deframer, keepalive and its enforcer, flow control's set-up, proxy detection, and how errors become statuses. |
+| grpc-js 1.14.7 | Connecting, TLS, writing and closing a channel. |
+| grpcio 1.51 | How `grpc.aio` starts a stream and closes a channel. Its C core was not read; the conformance suite is the evidence for its options. |
+| SOFAJRaft 1.4.1 | Its source; see below. |
+
+Timings are single runs on a busy machine.
 
 | Library | Assumed | In fact | Now |
 |---|---|---|---|
 | CEL | `maxRegexProgramSize` bounds a pattern's cost. | It is checked after compiling. An item with the pattern `((a{1000}){1000}){1000}` filled a 400 MB heap in 2 s, and a server exits on that. | Patterns are screened first, in connectors and in items. |
 | CEL | Numbers compare by value across types. | `-0.0 < 0` is true, and `-0.0 == 0` false. | An item's -0.0 is read as 0.0. One that an expression computes is still below 0. |
+| CEL | Looking into a list or a map is free. | Each mention of one walks all of it, unseen by a listener. 2,000 look-ups in a list of 200,000 took 8.0 s. | An item's lists and maps charge the meter for each walk. The library's own way to skip the walk is private. |
+| CEL | Only searches cost more than their operands' size. | `duration` is quadratic: 41.7 s on 1 MB. A pattern from an item is compiled at each call: 3.3 s for 200. | Both are charged. The dearest patterns, all `\pL`, should still get about 3 s (estimated from 2.7 s for 20,000). |
+| CEL | A screened pattern compiles or throws an exception. | 100,000 nested groups overflow the stack, which nothing caught. `(?i)` with one of U+1C80 to U+1C88 never returns; a scan of RE2J 1.8 found no other such letter. | Both are screened. |
+| CEL | A result is valid JSON. | `{1: …, '1': …}` gave one key twice. | It fails. |
+| CEL | The checker and the servers agree. | The checker made bytes opaque, failed on times and read opaque items, so it would have reported violations. | It follows the manual. |
+| CEL | Ints and doubles mix. | Only in comparisons, and there through a double beyond 2^53. `value.pages * 0.05` fails on `10`. | The manual says so. |
+| gRPC | Any token can be sent. | Java drops a header with a line end, and logs its bytes. | It is trimmed and checked, as in the other clients. |
+| gRPC | A call depends only on its channel. | It inherits the cancellation and deadline of the gRPC call that its thread is serving. | Admin calls start from the root context. |
+| gRPC | `RESOURCE_EXHAUSTED` means too large, and a broken socket is `UNAVAILABLE`. | Our busy server sends the first too, and a write to a closed socket can be `UNKNOWN`. | They are told apart. |
+| gRPC | A half-close is seen at once. | It follows the requests before it, so a paused stream sees it late. | The manual says so. |
+| grpc-js | Closing a channel closes its sockets. | Not one in a TLS handshake: with a paused server the process never ended. | The client ends it. One that is still in TCP's handshake cannot be reached, and lasts until the kernel gives up. |
 | gRPC | A channel can be built for any `HOST:PORT`. | A host with an underscore throws, on the thread whose timer serves all its sessions. | The Java client refuses such an address, and leaves out those that it learns. |
 | gRPC | 2,000 characters fit in an 8 KiB header. | Outside ASCII a character takes up to nine bytes. | Such messages are cut shorter. |
+
+What held in CEL: integer overflow and division by zero fail; a program keeps its state in a frame for each evaluation, so threads can share
+it; maps keep their order; `&&` and `||` absorb errors, so the meter is asked again at the end. Left as it is: a negative difference of
+durations that has a fraction fails, and a named time zone is looked up in each server's own JDK.
+
+What held in gRPC: with a direct executor a stream's callbacks stay on its connection's thread and do not nest; `onReady` follows every
+fall below the threshold; exactly one of `onCancel` and `onComplete` is called; host names are checked; any write forgives a client's pings; a new
+channel has no back-off. The window bounds each stream but not a connection, whose own window refills by itself, so every paused stream may
+hold 2 MiB outside the heap.
 
 In SOFAJRaft, no wrong assumption was found in `apply`, `stepDown`, voting, `electSelf`, `TimeoutNow`, `AppendEntries`, or the log manager's
 handling of conflicts and snapshots. Its replicator and snapshot copier were not read. Two things to keep in mind: `stepDown` goes on
@@ -67,6 +104,7 @@ above what can be outstanding.
 | `*` patterns | `compiler`, `server`, `bench` | `model.Wildcard` |
 | "Did you mean" | `treo`, `compiler`, `server`, each with its own distance | `model.NearNames`, with Treo's |
 | Reading and writing JSON | `model`, `cluster` | `model.Json` |
+| Importing the library in tests | `treo`, `compiler`, `verify`, and twice in `sim` | `Treo.libraryImports` |
 | YAML | Jackson in `compiler`, SnakeYAML Engine in `bench` | SnakeYAML Engine |
 
 Left as they are: `verify` has its own CEL bridge and union-find on purpose; the client's error codes repeat the engine's, since it may not depend

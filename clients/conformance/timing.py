@@ -3,6 +3,7 @@
 import statistics
 import sys
 import time
+from collections.abc import Iterator
 
 from cluster import Cluster
 from driver import DRIVERS, Driver, Session, as_json
@@ -25,7 +26,7 @@ def measure(writer: Session, reader: Session, size: int, count: int) -> list[flo
     return [rate, *(seconds * 1e6 / count for seconds in cpu)]
 
 
-def time_client(cluster: Cluster, language: str) -> None:
+def time_client(cluster: Cluster, language: str) -> Iterator[str]:
     putting, taking = Driver(language), Driver(language)
     try:
         for size, count in LOADS:
@@ -34,7 +35,7 @@ def time_client(cluster: Cluster, language: str) -> None:
             # The first round only warms up.
             rounds = [measure(writer, reader, size, count) for _ in range(1 + ROUNDS)][1:]
             rate, put, take = (statistics.median(column) for column in zip(*rounds))
-            print(f"| {language} | {size:,} | {rate:,.0f} | {put:,.1f} | {take:,.1f} |", flush=True)
+            yield f"| {language} | {size:,} | {rate:,.0f} | {put:,.1f} | {take:,.1f} |"
     finally:
         putting.crash()
         taking.crash()
@@ -43,10 +44,12 @@ def time_client(cluster: Cluster, language: str) -> None:
 def main() -> None:
     languages = sys.argv[1:] or list(DRIVERS)
     with Cluster(3, tls=False) as cluster:
-        cluster.deploy_lanes(len(languages) * len(LOADS))
+        cluster.deploy_lanes((1 + len(languages)) * len(LOADS))
+        # The first client should not be the one that warms the servers up.
+        list(time_client(cluster, languages[0]))
         print("| Client | Bytes a value | Items a second | CPU a put, µs | CPU a take, µs |\n|---|--:|--:|--:|--:|")
         for language in languages:
-            time_client(cluster, language)
+            print(*time_client(cluster, language), sep="\n", flush=True)
 
 
 if __name__ == "__main__":
