@@ -22,7 +22,8 @@ final class Round {
     static final int MOST_STEPS_ON_CREDIT = 64;
 
     private static final int MOST_STEPS = 4096;
-    private static final int MOST_BYTES = 1 << 20;
+    /** A backlog goes as many small rounds, which cross the hops of a route side by side. */
+    private static final int MOST_BYTES = 64 << 10;
 
     final RoundId id;
     final long startNanos;

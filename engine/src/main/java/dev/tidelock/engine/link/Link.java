@@ -12,7 +12,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class Link {
     private static final int VERSION = 1;
-    private static final int FRAME_BYTES = 1 << 20;
+    /** A relay passes a frame on only once it has all of it, so a large one would cross each hop in turn. */
+    private static final int FRAME_BYTES = 64 << 10;
+
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
