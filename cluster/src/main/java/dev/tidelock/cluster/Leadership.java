@@ -15,10 +15,13 @@ public interface Leadership {
      */
     boolean submit(int bytes, Consumer<Engine> task);
 
-    /** Whether the shard is behind. Tasks are still accepted, but new work should be refused or left unread. */
+    /** Whether the shard has a turn's worth of tasks waiting. New work that can wait should be left unread. */
+    boolean behind();
+
+    /** Whether the shard is far {@link #behind}. Tasks are still accepted, but new work should be refused. */
     boolean full();
 
-    /** Runs {@code action}, on any thread, as soon as the shard is not {@link #full} or the term has ended. */
+    /** Runs {@code action}, on any thread, as soon as the shard is not {@link #behind} or the term has ended. */
     void whenRoom(Runnable action);
 
     /**

@@ -84,6 +84,11 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
+    public boolean behind() {
+        return full();
+    }
+
+    @Override
     public boolean full() {
         return !room.isDone();
     }

@@ -188,6 +188,11 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
+    public boolean behind() {
+        return inbox.behind();
+    }
+
+    @Override
     public boolean full() {
         return inbox.full();
     }

@@ -8,8 +8,11 @@ import java.util.function.Consumer;
 
 /** Tasks on their way to an engine's thread, measured in bytes. Any thread adds, and that one runs them. */
 final class Inbox {
+    /** Past this, streams leave their puts in the sockets, where the collector does not have to copy them. */
+    private static final long BEHIND_BYTES = 2 << 20;
+
     private static final long FULL_BYTES = 16 << 20;
-    private static final long BATCH_BYTES = 8 << 20;
+    private static final long BATCH_BYTES = 2 << 20;
     private static final int TASK_OVERHEAD_BYTES = 256;
 
     private record Task(long bytes, Consumer<Engine> work) {}
@@ -31,6 +34,10 @@ final class Inbox {
 
     long bytes() {
         return bytes.get();
+    }
+
+    boolean behind() {
+        return !closed && bytes.get() >= BEHIND_BYTES;
     }
 
     boolean full() {
@@ -69,7 +76,7 @@ final class Inbox {
     }
 
     private void offerRoom() {
-        for (Runnable action; !full() && (action = awaitingRoom.poll()) != null; ) {
+        for (Runnable action; !behind() && (action = awaitingRoom.poll()) != null; ) {
             action.run();
         }
     }

@@ -146,8 +146,8 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (ping || !batch.rejected().isEmpty()) {
             send(Response.newBuilder().addAllNotCompleted(batch.rejected()).build());
         }
-        // A reader's requests are not held up by a full shard: its takes and its `done` are what empties one.
-        if (strideBytes > STRIDE_BYTES || (batch.request().getPutsCount() > 0 && shard.shardIsFull())) {
+        // A reader's requests are not held up by a shard that is behind: its takes and its `done` are what relieves it.
+        if (strideBytes > STRIDE_BYTES || (batch.request().getPutsCount() > 0 && shard.shardIsBehind())) {
             awaitShard(shard);
         } else {
             readNext();
@@ -155,7 +155,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     private void awaitShard(ShardSession shard) {
-        if (shard.shardIsFull()) {
+        if (shard.shardIsBehind()) {
             metrics.pausedForShard();
         }
         strideBytes = 0;

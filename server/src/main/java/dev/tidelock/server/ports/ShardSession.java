@@ -70,7 +70,11 @@ public final class ShardSession {
         });
     }
 
-    public boolean shardIsFull() {
+    public boolean shardIsBehind() {
+        return leadership.behind();
+    }
+
+    boolean shardIsFull() {
         return leadership.full();
     }
 
