@@ -45,6 +45,7 @@ final class Context {
     private long tickets;
     private long rounds;
     long nowNanos;
+    long recordsCut;
 
     /** Buffered items and kept takes in all parts. */
     long storedBytes;
@@ -95,6 +96,7 @@ final class Context {
 
     /** Takes the work that waits for the record that is being cut. */
     List<Runnable> takeAfterCommit() {
+        recordsCut++;
         recordIsUrgent = false;
         lingerUntilNanos = Long.MAX_VALUE;
         List<Runnable> taken = afterCommit;

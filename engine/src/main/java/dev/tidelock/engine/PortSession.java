@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ final class PortSession implements Session {
 
     /** Null before the session has opened, and after it has ended. */
     private @Nullable ClientLane lane;
+
+    /** The latest answers, unless the caller has been told something else since. */
+    private @Nullable Answers gathering;
 
     private boolean announced;
     private boolean closed;
@@ -117,21 +121,11 @@ final class PortSession implements Session {
     }
 
     void answer(long seq, Effect.Use outcome, boolean durable) {
-        Runnable answer = () -> {
-            if (closed) {
-                return;
-            }
-            String refusal = outcome.refusal();
-            if (refusal == null) {
-                caller.completed(seq, outcome.step(), Journal.isNegotiated(outcome.step()), outcome.value());
-            } else {
-                caller.refused(seq, refusal);
-            }
-        };
         if (durable && announced) {
-            context.closing.add(answer);
-        } else {
-            context.afterCommit(answer);
+            context.closing.add(new Answers(seq, outcome));
+        } else if (gathering == null || !gathering.extend(seq, outcome)) {
+            gathering = new Answers(seq, outcome);
+            context.afterCommit(gathering);
         }
     }
 
@@ -152,6 +146,7 @@ final class PortSession implements Session {
     }
 
     void tell(boolean urgent, Consumer<Caller> message) {
+        gathering = null;
         context.afterCommit(urgent, () -> {
             if (!closed) {
                 message.accept(caller);
@@ -198,5 +193,37 @@ final class PortSession implements Session {
 
     private void withdrawAll(ClientLane open) {
         open.waiting.of(this, lowestSeq, highestSeq).forEach(request -> open.withdraw(this, request));
+    }
+
+    /** Answers to consecutive operations, which wait for the same record. */
+    private final class Answers implements Runnable {
+        private final long record = context.recordsCut;
+        private final long firstSeq;
+        private final List<Effect.Use> outcomes = new ArrayList<>();
+
+        Answers(long firstSeq, Effect.Use first) {
+            this.firstSeq = firstSeq;
+            outcomes.add(first);
+        }
+
+        boolean extend(long seq, Effect.Use outcome) {
+            return record == context.recordsCut && seq == firstSeq + outcomes.size() && outcomes.add(outcome);
+        }
+
+        @Override
+        public void run() {
+            for (int index = 0; index < outcomes.size() && !closed; index++) {
+                Effect.Use outcome = outcomes.get(index);
+                String refusal = outcome.refusal();
+                if (refusal == null) {
+                    caller.completed(
+                            firstSeq + index, outcome.step(), Journal.isNegotiated(outcome.step()), outcome.value());
+                } else {
+                    caller.refused(firstSeq + index, refusal);
+                }
+            }
+            // The session still refers to these answers, and must not keep their values alive.
+            outcomes.clear();
+        }
     }
 }
