@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class EngineHost implements Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
-    private static final boolean INLINE = Boolean.getBoolean("trial.engine");
     private static final long CLOCK_ORIGIN = System.nanoTime();
     /** A server has four copies of shards' items: its leader's two, and two others'. Together they get a third. */
     private static final int HEAP_SHARES = 12;
@@ -112,9 +111,6 @@ public final class EngineHost implements Leadership {
             return false;
         }
         inbox.add(bytes, task);
-        if (INLINE && bytes > 0 && bytes < 4096 && wakeOnInput && !turning.isHeldByCurrentThread() && turnHere()) {
-            return true;
-        }
         if (wakeOnInput) {
             wakeOnInput = false;
             LockSupport.unpark(thread);
@@ -162,15 +158,6 @@ public final class EngineHost implements Leadership {
 
     private void recordEnded(boolean saved) {
         if (saved) {
-            if (INLINE && turning.tryLock()) {
-                try {
-                    if (!ended && sleepsUntilNanos != 0) {
-                        relayDue |= turns.answer();
-                    }
-                } finally {
-                    turning.unlock();
-                }
-            }
             LockSupport.unpark(thread);
         } else {
             end();

@@ -54,39 +54,6 @@ final class RaftNode extends NodeImpl {
         return true;
     }
 
-    private static final boolean DIRECT = Boolean.getBoolean("trial.append");
-    private java.lang.reflect.@org.jspecify.annotations.Nullable Method execute;
-    private java.lang.reflect.@org.jspecify.annotations.Nullable Constructor<?> event;
-    private java.lang.reflect.Field[] fields = {};
-
-    @Override
-    public void apply(com.alipay.sofa.jraft.entity.Task task) {
-        if (!DIRECT) {
-            super.apply(task);
-            return;
-        }
-        try {
-            if (execute == null || event == null) {
-                Class<?> type = Class.forName(NodeImpl.class.getName() + "$LogEntryAndClosure");
-                execute = NodeImpl.class.getDeclaredMethod("executeApplyingTasks", List.class);
-                event = type.getDeclaredConstructor();
-                fields = type.getDeclaredFields();
-                execute.setAccessible(true);
-                event.setAccessible(true);
-                java.lang.reflect.AccessibleObject.setAccessible(fields, true);
-            }
-            var entry = new com.alipay.sofa.jraft.entity.LogEntry();
-            entry.setData(task.getData());
-            Object made = event.newInstance();
-            fields[0].set(made, entry);
-            fields[1].set(made, task.getDone());
-            fields[2].set(made, task.getExpectedTerm());
-            execute.invoke(this, List.of(made));
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("SOFAJRaft has changed", e);
-        }
-    }
-
     long term() {
         return (long) TERM.getVolatile(this);
     }

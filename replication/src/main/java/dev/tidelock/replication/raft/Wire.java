@@ -78,9 +78,6 @@ final class Wire {
 
     /** Runs what comes from one peer in order, off the network threads and apart from what comes from others. */
     Executor lane(String serverId) {
-        if (Boolean.getBoolean("trial.lanes")) {
-            return Runnable::run;
-        }
         return lanes.computeIfAbsent(serverId, _ -> MoreExecutors.newSequentialExecutor(Workers.POOL));
     }
 
