@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class Claims {
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-    private static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final int ENDS_EXAMINED_AT_A_TIME = 16;
 
     private final Region region;
@@ -66,11 +64,7 @@ final class Claims {
             watching = false;
             return;
         }
-        long slowestVoteNanos = region.subtree.pieces().stream()
-                .mapToLong(piece -> piece.usualVoteNanos)
-                .max()
-                .orElse(0);
-        long turnNanos = Math.min(LONGEST_TURN_NANOS, TURN_NANOS + 3 * slowestVoteNanos);
+        long turnNanos = VoteTiming.turnNanos(region.subtree.pieces());
         context.count(Counter.CLAIMS);
         tellChildren(Messages.Claim.newBuilder().setNanos(turnNanos).build());
         context.timers.after(turnNanos, () -> {

@@ -23,10 +23,6 @@ final class Decider {
 
     private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(125);
     private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
-    /** A lost link ends a round much sooner. This is for a voter that is connected but cannot commit. */
-    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Region region;
     private final Context context;
@@ -92,7 +88,7 @@ final class Decider {
         Round round = isOwn(id) ? undecided.get(id.number()) : null;
         Piece piece = region.subtree.piece(voter);
         if (round != null && piece != null && round.yetToVote.remove(piece)) {
-            piece.noteVote(context.nowNanos - round.startNanos);
+            piece.votes.voted(context.nowNanos - round.startNanos);
             stopWaitingFor(round, piece);
             cut(round, prefix);
         }
@@ -283,19 +279,17 @@ final class Decider {
                 round.expectedRoom.clear();
                 reconsider();
             }
-            if (ageNanos > GIVE_UP_NANOS) {
+            if (VoteTiming.isHopeless(ageNanos)) {
                 cut(round, 0);
-            } else if (round.reservesRoom
-                    && round.yetToVote.stream()
-                            .anyMatch(piece -> ageNanos > PATIENCE_NANOS + piece.voteAllowanceNanos())) {
+            } else if (round.reservesRoom && round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
                 context.count(Counter.OVERDUE_ROUNDS);
                 round.overdue = true;
-                round.yetToVote.forEach(piece -> piece.overdueRounds++);
+                round.yetToVote.forEach(piece -> piece.votes.roundOverdue());
                 releaseRoom(round);
             }
         }
         for (Round round : List.copyOf(fallen.values())) {
-            if (context.nowNanos - round.startNanos > GIVE_UP_NANOS) {
+            if (VoteTiming.isHopeless(context.nowNanos - round.startNanos)) {
                 fallen.remove(round.id.number());
                 List.copyOf(round.shares.keySet()).forEach(piece -> releaseFallen(round, piece));
             }
@@ -306,8 +300,11 @@ final class Decider {
     }
 
     private static void stopWaitingFor(Round round, Piece piece) {
-        if (round.overdue && --piece.overdueRounds == 0) {
-            piece.ends.forEach(LiveEnd::changed);
+        if (round.overdue) {
+            piece.votes.overdueRoundEnded();
+            if (!piece.votes.isPassedOver()) {
+                piece.ends.forEach(LiveEnd::changed);
+            }
         }
     }
 

@@ -70,7 +70,7 @@ final class MirrorEnd extends LiveEnd {
 
     @Override
     boolean isBlocked() {
-        return blocked || broken || piece.overdueRounds > 0;
+        return blocked || broken || piece.votes.isPassedOver();
     }
 
     @Override
