@@ -33,6 +33,9 @@ final class BufferEnd extends OwnEnd {
     /** For the writing half of a split buffer: the reading half has places for the items below this index. */
     long credit;
 
+    /** Only for a large buffer that rounds fill. */
+    private @Nullable Turnover turnover;
+
     private long weighedBytes;
     private boolean overLimit;
 
@@ -80,10 +83,28 @@ final class BufferEnd extends OwnEnd {
                 && !(kind() == End.Kind.PUSH && isOverLimit());
     }
 
-    /** Credit that is on its way. Without it, every place would idle for the length of a round before it is filled. */
+    /**
+     * Without this, every place would idle for the length of a round before it is filled. A whole buffer that is mostly
+     * items has a slow reader, and rounds would only queue for it.
+     */
     @Override
     long expectedRoom() {
-        return half instanceof BufferHalf.Writing writing ? writing.recentCredit : 0;
+        return turnover == null || (twin != null && 2L * store.items().size() > buffer.capacity())
+                ? 0
+                : turnover.places();
+    }
+
+    /** The reading end has freed so many places, for which rounds may be waiting. */
+    void noteFreed(long places) {
+        if (buffer.capacity() >= 2 * Round.MOST_STEPS_ON_CREDIT
+                && region.subtree.pieces().size() > 1) {
+            if (turnover == null) {
+                turnover = new Turnover(region.context);
+            }
+            turnover.add(places);
+            region.decider.reconsider();
+            changed();
+        }
     }
 
     @Override
@@ -133,6 +154,9 @@ final class BufferEnd extends OwnEnd {
         super.applied(use, effect, durable);
         if (twin != null) {
             twin.lane.refresh();
+            if (kind() == End.Kind.POP) {
+                twin.noteFreed(1);
+            }
         } else if (half != null) {
             half.changed();
         }

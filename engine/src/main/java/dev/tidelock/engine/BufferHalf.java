@@ -3,7 +3,6 @@ package dev.tidelock.engine;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.End;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One half of a buffer that is split between two shards. Items are numbered, so that each is handed over exactly once,
@@ -50,11 +49,6 @@ abstract sealed class BufferHalf {
     static final class Writing extends BufferHalf {
         private static final long BYTES_IN_FLIGHT = 8L << 20;
 
-        private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-        /** Places granted lately. While the reader keeps up, as many more are on their way. */
-        long recentCredit;
-
         /** Items go an eighth of the buffer at a time, or a full one would move as a lump, with one stage working at a time. */
         private static final int LEAST_AT_A_TIME = 128;
 
@@ -94,11 +88,8 @@ abstract sealed class BufferHalf {
             if (!heard) {
                 heard = true;
                 sent = credit.getReceived();
-            } else if (credit.getLimit() > end.credit && fillsByRounds()) {
-                long granted = credit.getLimit() - end.credit;
-                recentCredit += granted;
-                end.changed();
-                context.timers.after(RECENT_NANOS, () -> recentCredit -= granted);
+            } else if (credit.getLimit() > end.credit) {
+                end.noteFreed(credit.getLimit() - end.credit);
             }
             end.credit = credit.getLimit();
             end.region.decider.reconsider();
@@ -106,10 +97,6 @@ abstract sealed class BufferHalf {
             end.lane.refresh();
             end.region.part.noteActivity();
             sendSaved();
-        }
-
-        private boolean fillsByRounds() {
-            return end.region.subtree.pieces().size() > 1 && end.buffer.capacity() >= 2 * Round.MOST_STEPS_ON_CREDIT;
         }
 
         private void sendSaved() {
