@@ -23,7 +23,7 @@ public final class Planner {
         Wiring wiring = new Wiring(connector);
         int[] pins = Pins.of(connector, rules, shards);
         Chains chains = new Chains(wiring, pins);
-        int[] nodeShards = new RegionCutter(wiring, pins, shards).nodeShards();
+        int[] nodeShards = new RegionCutter(wiring, chains, pins, shards).nodeShards();
         new RegionSpreader(wiring, chains, shards, nodeShards).placeTheRest();
         return new Assembler(wiring, chains, shards, nodeShards).assemble(name, deployment);
     }

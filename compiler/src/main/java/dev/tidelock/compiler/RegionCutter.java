@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -26,6 +27,9 @@ final class RegionCutter {
     private static final int LOSSY_INPUT_COST = 2;
     // Past this many edge visits, the vote alone places the rest. That keeps the worst case linear.
     private static final long MAX_VISITS = 30_000_000;
+
+    // Split across sites, a buffer with this many places still passes as many items as a shard can fire.
+    private static final int AMPLE_PLACES = 8_192;
 
     private static final class Edge {
         final int writer;
@@ -53,13 +57,17 @@ final class RegionCutter {
     private final Shards shards;
     private final int[] places;
     private final Map<Integer, Map<Integer, List<Integer>>> pinsByRegionAndShard = new TreeMap<>();
+
+    /** By the node that fills it: the shard to which the reader of a buffer is pinned, if a split would slow it. */
+    private final Map<Integer, Integer> bufferReaders = new HashMap<>();
+
     private final List<List<Edge>> edges;
     private final Edge[] reachedBy;
     private final int[] lastSearch;
     private int search;
     private long visits;
 
-    RegionCutter(Wiring wiring, int[] pins, Shards shards) {
+    RegionCutter(Wiring wiring, Chains chains, int[] pins, Shards shards) {
         this.wiring = wiring;
         this.shards = shards;
         places = Arrays.copyOf(pins, pins.length + wiring.connector.channels().size());
@@ -67,6 +75,15 @@ final class RegionCutter {
         edges = new ArrayList<>(Collections.nCopies(places.length, List.of()));
         reachedBy = new Edge[places.length];
         lastSearch = new int[places.length];
+        for (Chains.Chain chain : chains.all()) {
+            int reader = pins[chain.to()];
+            if (reader != Planner.NOWHERE
+                    && !shards.isSiteDurable(reader)
+                    && chains.maySplit(chain)
+                    && chain.capacity() < AMPLE_PLACES) {
+                bufferReaders.putIfAbsent(chain.from(), reader);
+            }
+        }
         for (int node = 0; node < pins.length; node++) {
             if (pins[node] != Planner.NOWHERE) {
                 pinsByRegionAndShard
@@ -186,9 +203,24 @@ final class RegionCutter {
                 }
             }
         }
+        if (votes.size() > 1) {
+            voteForWholeBuffer(piece, votes);
+        }
         // Writers on one shard share a wire, so a hub costs no more beside its reader, and there it saves a hop.
         int shard =
                 writers.size() > 1 && readers.size() == 1 ? readers.iterator().next() : shards.winner(votes);
         piece.forEach(vertex -> places[vertex] = shard);
+    }
+
+    /**
+     * A split buffer passes only its capacity in each round trip, whereas a cut wire carries runs of any length. So
+     * where steps are negotiated anyway, a buffer weighs a little more than a wire.
+     */
+    private void voteForWholeBuffer(List<Integer> piece, Map<Integer, Long> votes) {
+        piece.stream()
+                .map(bufferReaders::get)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(shard -> votes.merge(shard, WIRE_COST + 1L, Long::sum));
     }
 }
