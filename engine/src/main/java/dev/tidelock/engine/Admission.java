@@ -18,7 +18,7 @@ final class Admission {
         } else if (seq < ledger.nextSeq()
                 ? ledger.outcome(seq).fingerprint() != fingerprint
                 : known != null && known.fingerprint != fingerprint) {
-            session.reject(seq, Problem.CONFLICT, "seq " + seq + " was used with another value");
+            rejectAsConflict(session, seq);
         } else if (seq < ledger.nextSeq()) {
             session.answer(seq, ledger.outcome(seq), false);
         } else if (seq - ledger.done() > Limits.OPERATIONS_PER_CLIENT) {
@@ -42,6 +42,10 @@ final class Admission {
         } else {
             session.reject(seq, Problem.CONFLICT, "seq " + seq + " is not settled, so it has no outcome yet");
         }
+    }
+
+    static void rejectAsConflict(PortSession session, long seq) {
+        session.reject(seq, Problem.CONFLICT, "seq " + seq + " was used with another value");
     }
 
     private static void rejectAsGone(Ledger ledger, PortSession session, long seq) {

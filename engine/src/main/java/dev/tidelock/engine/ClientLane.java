@@ -94,7 +94,7 @@ final class ClientLane extends Lane {
     }
 
     void done(PortSession session, long seq) {
-        if (seq >= position() && seq < Math.min(inherited, cursor)) {
+        if (seq >= position() && (port.recalling || seq < Math.min(inherited, cursor))) {
             onceReleased.add(() -> session.done(seq));
         } else if (seq >= position()) {
             session.fail(Problem.CONFLICT, "done " + seq + " passes seq " + position() + ", which is not settled");
@@ -109,9 +109,23 @@ final class ClientLane extends Lane {
         }
     }
 
+    /** Whether a round may yet settle the first unsettled operation. */
+    boolean isInDoubt() {
+        return isHeld() || port.recalling;
+    }
+
+    /** The operation was settled under an earlier leader, so a repeat with another value is a conflict. */
+    void rejectOtherValue(long seq, long fingerprint) {
+        Request request = waiting.get(seq);
+        if (request != null && request.fingerprint != fingerprint) {
+            request.sessions().forEach(session -> Admission.rejectAsConflict(session, seq));
+            drop(seq);
+        }
+    }
+
     /** Runs the work now, or as soon as no round holds any of the client's operations. */
     void whenNotHeld(Runnable work) {
-        if (isHeld()) {
+        if (isInDoubt()) {
             onceReleased.add(() -> whenNotHeld(work));
         } else {
             work.run();
@@ -189,6 +203,6 @@ final class ClientLane extends Lane {
     }
 
     private boolean isBlank() {
-        return position() == 1 && sessions.isEmpty() && !isHeld();
+        return position() == 1 && sessions.isEmpty() && !isInDoubt();
     }
 }

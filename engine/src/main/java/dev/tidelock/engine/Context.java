@@ -42,6 +42,8 @@ final class Context {
     private List<Runnable> afterCommit = new ArrayList<>();
     private boolean recordIsUrgent;
     private long lingerUntilNanos = Long.MAX_VALUE;
+    private long recordsCut;
+    private long recordsSaved;
     private long tickets;
     private long rounds;
     long nowNanos;
@@ -83,6 +85,15 @@ final class Context {
         recordIsUrgent |= urgent;
     }
 
+    /** The number of the record that effects are joining now. */
+    long openRecord() {
+        return recordsCut + 1;
+    }
+
+    boolean isSaved(long record) {
+        return record <= recordsSaved;
+    }
+
     /** When the next record should be cut; never, if there is nothing to save. */
     long recordDueNanos() {
         if (recordIsUrgent || journal.size() > LINGERING_BYTES) {
@@ -99,6 +110,8 @@ final class Context {
         recordsCut++;
         recordIsUrgent = false;
         lingerUntilNanos = Long.MAX_VALUE;
+        recordsCut++;
+        afterCommit.add(() -> recordsSaved++);
         List<Runnable> taken = afterCommit;
         afterCommit = new ArrayList<>();
         return taken;

@@ -84,14 +84,24 @@ final class Decider {
         stepsInFlight++;
     }
 
-    void vote(RoundId id, int voter, int prefix) {
+    /** @param earlyTerm the voter's term if it has not saved its share yet, and otherwise 0 */
+    void vote(RoundId id, int voter, int prefix, long earlyTerm) {
         Round round = isOwn(id) ? undecided.get(id.number()) : null;
         Piece piece = region.subtree.piece(voter);
         if (round != null && piece != null && round.yetToVote.remove(piece)) {
             piece.votes.voted(context.nowNanos - round.startNanos);
             stopWaitingFor(round, piece);
             cut(round, prefix);
+            if (earlyTerm > 0) {
+                round.earlyVoters.put(piece, earlyTerm);
+                dropFencedVotes(round);
+            }
         }
+    }
+
+    /** Gives up the rounds that count on a vote which its voter's next leader will never hear of. */
+    void dropFencedVotes() {
+        undecided.values().forEach(this::dropFencedVotes);
     }
 
     void acknowledge(RoundId id, int shard) {
@@ -162,11 +172,14 @@ final class Decider {
         bytesInFlight -= round.bytes;
         releaseRoom(round);
         int committedHolds = commitSteps(round);
-        round.holds.subList(0, committedHolds).clear();
         region.commits.announce(
                 round.id,
                 round.prefix,
                 round.shares.keySet().stream().map(piece -> piece.route).toList());
+        if (round.prefix > 0) {
+            region.earlyVotes.saveCopies(round, round.holds.subList(0, committedHolds));
+        }
+        round.holds.subList(0, committedHolds).clear();
         if (round.isCutShort()) {
             context.count(round.prefix == 0 ? Counter.ABORTED_ROUNDS : Counter.SHORT_PREFIXES);
             fall(round);
@@ -243,6 +256,15 @@ final class Decider {
                 }
             }
         }
+    }
+
+    private void dropFencedVotes(Round round) {
+        round.earlyVoters.forEach((piece, term) -> {
+            if (region.earlyVotes.isFenced(piece.shard(), term)) {
+                context.count(Counter.FENCED_VOTES);
+                cut(round, 0);
+            }
+        });
     }
 
     private void cut(Round round, int prefix) {

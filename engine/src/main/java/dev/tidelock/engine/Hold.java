@@ -1,5 +1,7 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,18 @@ record Hold(
     static Hold use(
             LiveEnd end, @Nullable Lane lane, int step, long stepId, @Nullable Value value, @Nullable String refusal) {
         return new Hold(end, Role.USE, lane, lane == null ? 0 : lane.cursor, step, stepId, value, refusal);
+    }
+
+    /** Its durable form, with that number for its end. Only what cannot be worked out again is in it. */
+    Effect.Use effect(int endNumber) {
+        boolean source = end.kind().source();
+        return new Effect.Use(
+                endNumber,
+                lane == null ? 0 : lane.id,
+                stepId,
+                end.kind() == End.Kind.PUT ? LiveEnd.fingerprint(value) : 0,
+                !source && role == Role.USE ? value : null,
+                source ? refusal : null);
     }
 
     static Hold of(LiveEnd end, Role role, int step, long stepId, @Nullable Value value) {

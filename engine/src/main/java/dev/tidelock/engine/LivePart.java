@@ -63,6 +63,7 @@ final class LivePart {
         joinBuffers();
         Rings.mark(ends);
         store.prepared().forEach(share -> region(share.round().region()).voter.recover(share));
+        store.pledges().forEach(pledge -> region(pledge.round().region()).voter.recover(pledge));
         for (Effect.Commit commit : store.commits()) {
             context.count(Counter.RECOVERED_COMMITS);
             region(commit.round().region()).commits.keep(commit);
@@ -105,6 +106,7 @@ final class LivePart {
         return !isAlive()
                 || (!isRunning()
                         && store.prepared().isEmpty()
+                        && store.pledges().isEmpty()
                         && store.commits().isEmpty()
                         && halves.values().stream().noneMatch(BufferHalf::hasItemsOnTheirWay));
     }
@@ -115,6 +117,15 @@ final class LivePart {
 
     void write(Effect effect) {
         context.journal.write(store, effect);
+        int changedEnd = switch (effect) {
+            case Effect.Use use -> use.end();
+            case Effect.AddClient add -> add.end();
+            case Effect.Pledge pledge -> pledge.end();
+            default -> -1;
+        };
+        if (changedEnd >= 0) {
+            ends.get(changedEnd).changedInRecord = context.openRecord();
+        }
     }
 
     void enter(Stage stage) {
@@ -128,7 +139,10 @@ final class LivePart {
         if (stage == Stage.RUNNING) {
             awaitRepeats();
         } else {
-            regions.values().forEach(region -> region.decider.giveUp());
+            for (Region region : regions.values()) {
+                region.decider.giveUp();
+                region.voter.pledges.endAll();
+            }
             for (PortEnd port : ports.values()) {
                 port.lanes().forEach(lane -> lane.endSessions(Problem.NO_SUCH_PORT, "the connector is being changed"));
             }
@@ -207,7 +221,10 @@ final class LivePart {
     }
 
     void greet(int neighbour) {
-        regions.values().forEach(region -> region.tree.greet(neighbour));
+        for (Region region : regions.values()) {
+            region.tree.greet(neighbour);
+            region.voter.greet();
+        }
         halves.values().stream().filter(half -> half.peer == neighbour).forEach(BufferHalf::greet);
     }
 

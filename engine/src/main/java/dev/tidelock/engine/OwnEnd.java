@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.RoundId;
-import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.List;
@@ -15,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 class OwnEnd extends LiveEnd {
     final EndStore store;
     long flowed;
+
+    /** The last record with a change to the end that no decider could repeat. */
+    long changedInRecord;
 
     OwnEnd(EndStore store, Region region, int index) {
         super(store.end(), region, region.own, index);
@@ -75,17 +77,8 @@ class OwnEnd extends LiveEnd {
                 : Hold.use(this, first(), step, stepId, value, null);
     }
 
-    /** The durable form of a hold. Only what cannot be worked out again is in it. */
     Effect.Use effect(Hold hold) {
-        Lane lane = hold.lane();
-        boolean getsValue = !kind().source() && hold.role() == Hold.Role.USE;
-        return new Effect.Use(
-                store.index(),
-                lane == null ? 0 : lane.id,
-                hold.stepId(),
-                kind() == End.Kind.PUT ? fingerprint(hold.value()) : 0,
-                getsValue ? hold.value() : null,
-                hold.refusal());
+        return hold.effect(store.index());
     }
 
     /** Makes a use happen that was never held. */

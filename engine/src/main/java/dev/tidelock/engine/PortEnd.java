@@ -25,6 +25,9 @@ final class PortEnd extends OwnEnd {
     /** Lanes in which a later operation shows that an earlier one is on its way. */
     int lanesInterrupted;
 
+    /** An earlier leader pledged the port, and what was committed under that is not known yet. */
+    boolean recalling;
+
     PortEnd(EndStore store, Region region, int index) {
         super(store, region, index);
         for (Ledger ledger : store.ledgers()) {
@@ -64,6 +67,11 @@ final class PortEnd extends OwnEnd {
     @Nullable
     ClientLane lane(int id) {
         return lanes.get(id);
+    }
+
+    @Override
+    boolean isBlocked() {
+        return recalling || super.isBlocked();
     }
 
     /** Just after a failover, clients have yet to repeat what they were waiting for. */

@@ -23,6 +23,7 @@ final class Region {
     final Claims claims;
     final Planner planner;
     final Decider decider;
+    final EarlyVotes earlyVotes;
     final Commits commits;
     final Voter voter;
     final Relay relay;
@@ -41,6 +42,7 @@ final class Region {
         this.claims = new Claims(this);
         this.planner = new Planner(this);
         this.decider = new Decider(this);
+        this.earlyVotes = new EarlyVotes(this);
         this.commits = new Commits(this);
         this.voter = new Voter(this);
         this.relay = new Relay(this);

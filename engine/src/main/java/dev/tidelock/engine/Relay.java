@@ -44,21 +44,14 @@ final class Relay {
 
     /** @param mayWait whether a frame will soon leave the same way, and take the notice along */
     void send(Messages.Notice.Kind kind, RoundId round, List<Integer> route, int prefix, boolean mayWait) {
-        forward(
-                Messages.Notice.newBuilder()
-                        .setKind(kind)
-                        .setRound(Wire.round(round))
-                        .addAllRoute(route)
-                        .setPrefix(prefix)
-                        .build(),
-                mayWait);
+        forward(Wire.notice(kind, round).addAllRoute(route).setPrefix(prefix).build(), mayWait);
     }
 
     void forward(Messages.Notice notice) {
         forward(notice, false);
     }
 
-    private void forward(Messages.Notice notice, boolean mayWait) {
+    void forward(Messages.Notice notice, boolean mayWait) {
         List<Integer> route = notice.getRouteList();
         if (route.getLast() != shard) {
             // Nothing waits for the acknowledgement of a whole run. News of a short one is always urgent.
@@ -70,13 +63,15 @@ final class Relay {
         }
         RoundId round = Wire.roundId(region.id, notice.getRound());
         switch (notice.getKind()) {
-            case VOTE -> region.decider.vote(round, route.getFirst(), notice.getPrefix());
+            case VOTE -> region.decider.vote(round, route.getFirst(), notice.getPrefix(), notice.getVoterTerm());
             case DECISION -> region.voter.decided(round, notice.getPrefix(), route.reversed());
             case ACKNOWLEDGEMENT -> {
                 region.commits.acknowledge(round, route.getFirst());
                 region.decider.acknowledge(round, route.getFirst());
             }
             case QUESTION -> region.commits.answer(round, route.reversed());
+            case RECALL -> region.earlyVotes.recall(round, notice.getVoterTerm(), route.reversed());
+            case COPIES -> region.voter.recalled(round.shard(), notice.getVoterTerm(), notice.getCopies());
             case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown notice " + notice);
         }
     }

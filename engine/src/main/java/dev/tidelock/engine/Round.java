@@ -36,6 +36,10 @@ final class Round {
 
     final Map<Piece, Messages.Needs.Builder> shares = new LinkedHashMap<>();
     final Set<Piece> yetToVote = new LinkedHashSet<>();
+
+    /** The fragments that voted before saving their shares, with the terms in which they did. */
+    final Map<Piece, Long> earlyVoters = new LinkedHashMap<>(0);
+
     int steps;
     long bytes;
 

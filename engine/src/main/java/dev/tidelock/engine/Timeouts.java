@@ -31,7 +31,9 @@ final class Timeouts {
                     () -> giveUp(
                             session,
                             request,
-                            request.seq < lane.cursor ? "its step is in doubt" : "an earlier seq is still waiting"));
+                            request.seq < lane.cursor || lane.port.recalling
+                                    ? "its step is in doubt"
+                                    : "an earlier seq is still waiting"));
         }
     }
 
@@ -42,7 +44,7 @@ final class Timeouts {
 
     /** Refuses the expired requests at the head of the lane, unless a round holds them. */
     void refuseExpired() {
-        while (isFirstExpired() && !lane.isHeld()) {
+        while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = lane.waiting.own(lane.position());
             Effect.Use refusal =
                     new Effect.Use(lane.port.store.index(), lane.id, 0, first.fingerprint, null, "timeout");

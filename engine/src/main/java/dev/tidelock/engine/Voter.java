@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,10 @@ final class Voter {
         /** Earlier rounds that hold some of the same ends. Their steps must be applied first. */
         final Set<RoundId> predecessors = new HashSet<>();
 
-        boolean saved;
+        /** Once it has, either this shard has saved the share or the decider will with its commit. */
+        boolean voted;
+
+        boolean inherited;
 
         /** Whether a whole period of asking has passed since it voted. */
         boolean old;
@@ -39,16 +44,25 @@ final class Voter {
         }
     }
 
+    final Pledges pledges;
+
     private final Region region;
     private final Context context;
     private final Map<RoundId, Share> inDoubt = new LinkedHashMap<>();
+
+    /** By the decider's shard. */
+    private final Map<Integer, Recall> recalls = new TreeMap<>();
+
     private final Chore ask;
+    private final Chore askNow;
     private int waitingForPredecessors;
 
     Voter(Region region) {
         this.region = region;
         this.context = region.context;
+        this.pledges = new Pledges(region);
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
+        this.askNow = new Chore(context.reporting::add, this::ask);
     }
 
     /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
@@ -57,29 +71,32 @@ final class Voter {
             return;
         }
         Share share = new Share(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
-        int prefix = holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
-        Runnable vote = () -> region.relay.send(
-                Messages.Notice.Kind.VOTE, round, share.record.route().reversed(), prefix, !votesLast);
+        int prefix = recalls.containsKey(round.shard())
+                ? 0
+                : holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
         if (share.holds.isEmpty()) {
-            vote.run();
+            vote(share, prefix, 0, votesLast);
             return;
         }
         context.count(Counter.PREPARES);
         region.part.write(share.record);
         inDoubt.put(round, share);
         ask.schedule();
-        context.afterCommit(() -> {
-            share.saved = true;
-            vote.run();
-        });
+        if (pledges.admit(round, share.record.route(), share.holds)) {
+            context.count(Counter.EARLY_VOTES);
+            vote(share, prefix, context.self.term(), votesLast);
+        } else {
+            context.afterCommit(() -> vote(share, prefix, 0, votesLast));
+        }
     }
 
     /** Takes up the holds of a share that an earlier leader prepared. */
     void recover(Effect.Prepare record) {
         context.count(Counter.RECOVERED_PREPARES);
         Share share = new Share(record);
-        share.saved = true;
+        share.voted = true;
         share.old = true;
+        share.inherited = true;
         for (Effect.Held held : record.holds()) {
             Effect.Use use = held.use();
             OwnEnd end = region.part.end(use.end());
@@ -98,10 +115,47 @@ final class Voter {
         ask.schedule();
     }
 
+    /** Takes up a pledge that an earlier leader made. */
+    void recover(Effect.Pledge pledge) {
+        recalls.computeIfAbsent(pledge.round().shard(), _ -> new Recall(region, pledge))
+                .add(pledge);
+        ask.schedule();
+    }
+
+    /** A link has come up. Ports that are being recalled serve nobody, so that is not left until the next period. */
+    void greet() {
+        if (!recalls.isEmpty()) {
+            askNow.schedule();
+        }
+    }
+
+    /** An answer to an earlier term may lack what that term's successor went on to vote for. */
+    void recalled(int decider, long voterTerm, ByteString copies) {
+        Recall recall = voterTerm == context.self.term() ? recalls.remove(decider) : null;
+        if (recall != null) {
+            recall.finish(copies);
+        }
+    }
+
+    /** Asks along the way that the decider's prepare came, and along the tree too if that now leads another way. */
+    void askDecider(Messages.Notice.Builder notice, List<Integer> route) {
+        region.relay.forward(notice.clone().addAllRoute(route.reversed()).build());
+        List<Integer> path = region.tree.path();
+        int decider = path.indexOf(route.getFirst());
+        if (decider >= 0 && !path.subList(decider, path.size()).equals(route)) {
+            region.relay.forward(
+                    notice.addAllRoute(path.subList(decider, path.size()).reversed())
+                            .build());
+        }
+    }
+
     void decided(RoundId round, int prefix, List<Integer> routeBack) {
         Share share = inDoubt.get(round);
         if (share == null) {
-            acknowledge(round, prefix, routeBack);
+            // The decider forgets its copy of a share once that is acknowledged.
+            if (prefix == 0 || !recalls.containsKey(round.shard())) {
+                acknowledge(round, prefix, routeBack);
+            }
         } else if (share.decisionRoute == null) {
             share.prefix = prefix;
             share.decisionRoute = routeBack;
@@ -116,6 +170,17 @@ final class Voter {
         } else {
             share.decisionRoute = routeBack;
         }
+    }
+
+    private void vote(Share share, int prefix, long earlyTerm, boolean votesLast) {
+        share.voted = true;
+        region.relay.forward(
+                Wire.notice(Messages.Notice.Kind.VOTE, share.record.round())
+                        .addAllRoute(share.record.route().reversed())
+                        .setPrefix(prefix)
+                        .setVoterTerm(earlyTerm)
+                        .build(),
+                !votesLast);
     }
 
     private int holdLongestPrefix(Share share, Needs needs, List<Messages.Need> wanted) {
@@ -165,14 +230,17 @@ final class Voter {
             Hold hold = share.holds.get(index);
             boolean happened = hold.step() < share.prefix;
             if (happened && hold.role() == Hold.Role.USE) {
-                // The decider has saved the decision and this shard the share, so the answer can go at once.
+                // The decision and the share are both saved, so the answer can go at once.
                 ((OwnEnd) hold.end())
-                        .applied(hold, share.record.holds().get(index).use(), share.saved);
+                        .applied(hold, share.record.holds().get(index).use(), share.voted);
             }
             hold.end().release(hold, happened);
         }
         region.part.noteActivity();
         acknowledge(round, share.prefix, routeBack);
+        if (share.inherited) {
+            recalls.values().forEach(Recall::askIfReady);
+        }
         return true;
     }
 
@@ -182,26 +250,16 @@ final class Voter {
                 () -> region.relay.send(Messages.Notice.Kind.ACKNOWLEDGEMENT, round, routeBack, prefix));
     }
 
-    /** Asks along the way that the prepare came, and along the tree too if that now leads another way. */
     private void ask() {
-        List<Integer> path = region.tree.path();
+        recalls.values().forEach(Recall::askIfReady);
         inDoubt.forEach((round, share) -> {
             if (share.old && share.decisionRoute == null) {
                 context.count(Counter.QUESTIONS);
-                List<Integer> route = share.record.route();
-                region.relay.send(Messages.Notice.Kind.QUESTION, round, route.reversed(), 0);
-                int decider = path.indexOf(round.shard());
-                if (decider >= 0 && !path.subList(decider, path.size()).equals(route)) {
-                    region.relay.send(
-                            Messages.Notice.Kind.QUESTION,
-                            round,
-                            path.subList(decider, path.size()).reversed(),
-                            0);
-                }
+                askDecider(Wire.notice(Messages.Notice.Kind.QUESTION, round), share.record.route());
             }
-            share.old = share.saved;
+            share.old = share.voted;
         });
-        if (!inDoubt.isEmpty() && region.part.isAlive()) {
+        if (!(inDoubt.isEmpty() && recalls.isEmpty()) && region.part.isAlive()) {
             ask.schedule();
         }
     }

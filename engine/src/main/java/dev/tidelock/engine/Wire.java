@@ -39,6 +39,10 @@ final class Wire {
                 .build();
     }
 
+    static Messages.Notice.Builder notice(Messages.Notice.Kind kind, RoundId round) {
+        return Messages.Notice.newBuilder().setKind(kind).setRound(round(round));
+    }
+
     static RoundId roundId(int region, Messages.Round round) {
         return new RoundId(region, round.getShard(), round.getTerm(), round.getNumber());
     }

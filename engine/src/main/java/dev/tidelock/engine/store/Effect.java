@@ -81,6 +81,17 @@ public sealed interface Effect {
     /** This shard has decided a round, and must tell the fragment at the end of each route. */
     record Commit(RoundId round, int prefix, List<List<Integer>> routes) implements Effect {}
 
+    /**
+     * The committed part of a share that {@code shard} voted for before saving it. It is kept as long as the commit. Its
+     * ends are numbered within that shard's fragment.
+     */
+    record ShareCopy(RoundId round, int shard, List<Held> holds) implements Effect {}
+
+    /** From this round on, its decider may commit steps at the port that this log does not have. */
+    record Pledge(int end, RoundId round, List<Integer> route) implements Effect {}
+
+    record Unpledge(int end) implements Effect {}
+
     /** Every fragment has saved that commit. */
     record Settle(RoundId round) implements Effect {}
 }

@@ -5,7 +5,7 @@ package dev.tidelock.engine.store;
  * in a record, and referred to by number after that.
  */
 final class Format {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     static final int SELECT = 1;
     static final int INSTALL = 2;
@@ -25,6 +25,11 @@ final class Format {
     static final int MARK = 16;
     static final int COMMIT = 17;
     static final int SETTLE = 18;
+
+    // From version 2 on.
+    static final int PLEDGE = 19;
+    static final int UNPLEDGE = 20;
+    static final int SHARE_COPY = 21;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

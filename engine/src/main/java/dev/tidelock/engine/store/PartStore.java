@@ -2,6 +2,8 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The durable state of one part: its ends, and the rounds that are not finished. */
 public final class PartStore {
@@ -21,6 +24,9 @@ public final class PartStore {
     private final List<EndStore> ends = new ArrayList<>();
     private final Map<RoundId, Effect.Prepare> prepared = new LinkedHashMap<>();
     private final Map<RoundId, Effect.Commit> commits = new LinkedHashMap<>();
+    private final ListMultimap<RoundId, Effect.ShareCopy> shareCopies =
+            MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    private final Map<Integer, Effect.Pledge> pledges = new LinkedHashMap<>();
     private final Map<Decider, RoundId> marks = new LinkedHashMap<>();
     private final List<Effect.Orphan> orphans = new ArrayList<>();
     private Stage stage = Stage.RUNNING;
@@ -64,13 +70,26 @@ public final class PartStore {
         return commits.values();
     }
 
+    public Collection<Effect.ShareCopy> shareCopies() {
+        return shareCopies.values();
+    }
+
+    public Collection<Effect.Pledge> pledges() {
+        return pledges.values();
+    }
+
+    /** The latest round that was ever prepared here for this round's decider. */
+    public @Nullable RoundId mark(RoundId round) {
+        return marks.get(Decider.of(round));
+    }
+
     public List<Effect.Orphan> orphans() {
         return orphans;
     }
 
     /** Whether the round is later than every round of its decider that was ever prepared here. */
     public boolean isAboveMark(RoundId round) {
-        RoundId mark = marks.get(Decider.of(round));
+        RoundId mark = mark(round);
         return mark == null || round.isAfter(mark);
     }
 
@@ -86,7 +105,13 @@ public final class PartStore {
             }
             case Effect.Resolve resolve -> resolve(resolve);
             case Effect.Commit commit -> commits.put(commit.round(), commit);
-            case Effect.Settle settle -> commits.remove(settle.round());
+            case Effect.ShareCopy copy -> shareCopies.put(copy.round(), copy);
+            case Effect.Settle settle -> {
+                commits.remove(settle.round());
+                shareCopies.removeAll(settle.round());
+            }
+            case Effect.Pledge pledge -> pledges.put(pledge.end(), pledge);
+            case Effect.Unpledge unpledge -> pledges.remove(unpledge.end());
             case Effect.Mark mark -> marks.put(Decider.of(mark.round()), mark.round());
             case Effect.AddClient add -> ends.get(add.end()).add(add.lane(), add.name(), add.done());
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
@@ -118,5 +143,7 @@ public final class PartStore {
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));
         commits().forEach(out);
+        shareCopies().forEach(out);
+        pledges().forEach(out);
     }
 }

@@ -47,8 +47,9 @@ public final class RecordReader {
             return;
         }
         int version = small();
-        if (version != Format.VERSION) {
-            throw new IOException("a record has format " + version + ", and this release reads " + Format.VERSION);
+        if (version < 1 || version > Format.VERSION) {
+            throw new IOException(
+                    "a record has format " + version + ", and this release reads up to " + Format.VERSION);
         }
         while (!in.isAtEnd()) {
             out.accept(effect());
@@ -66,6 +67,12 @@ public final class RecordReader {
             case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));
             case Format.RESOLVE -> new Effect.Resolve(round(), small());
             case Format.COMMIT -> new Effect.Commit(round(), small(), list(this::route));
+            case Format.SHARE_COPY -> new Effect.ShareCopy(round(), small(), list(this::held));
+            case Format.PLEDGE -> {
+                RoundId round = round();
+                yield new Effect.Pledge(end(), round, route());
+            }
+            case Format.UNPLEDGE -> new Effect.Unpledge(end());
             case Format.SETTLE -> new Effect.Settle(round());
             case Format.MARK -> new Effect.Mark(round());
             case Format.ADD_CLIENT -> new Effect.AddClient(end(), small(), in.readString(), number());

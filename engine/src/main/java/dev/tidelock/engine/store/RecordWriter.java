@@ -82,6 +82,17 @@ public final class RecordWriter {
                     route(route);
                 }
             }
+            case Effect.ShareCopy copy -> {
+                round(Format.SHARE_COPY, copy.round());
+                numbers(copy.shard());
+                holds(copy.holds());
+            }
+            case Effect.Pledge pledge -> {
+                round(Format.PLEDGE, pledge.round());
+                numbers(pledge.end());
+                route(pledge.route());
+            }
+            case Effect.Unpledge unpledge -> numbers(Format.UNPLEDGE, unpledge.end());
             case Effect.Settle settle -> round(Format.SETTLE, settle.round());
             case Effect.Mark mark -> round(Format.MARK, mark.round());
             case Effect.AddClient add -> {
@@ -114,8 +125,12 @@ public final class RecordWriter {
     private void prepare(Effect.Prepare prepare) throws IOException {
         round(Format.PREPARE, prepare.round());
         route(prepare.route());
-        numbers(prepare.holds().size());
-        for (Effect.Held held : prepare.holds()) {
+        holds(prepare.holds());
+    }
+
+    private void holds(List<Effect.Held> holds) throws IOException {
+        numbers(holds.size());
+        for (Effect.Held held : holds) {
             numbers(held.step(), held.index(), held.reason() ? 1 : 0);
             use(held.use());
         }

@@ -39,21 +39,41 @@ final class Samples {
     public static void main(String[] arguments) throws IOException {
         Path folder = Files.createDirectories(Path.of(arguments[0]));
         RecordWriter record = new RecordWriter();
-        effects().forEach(record::write);
+        effects(Format.VERSION).forEach(record::write);
         Files.write(folder.resolve("record"), record.finish().toByteArray());
         try (OutputStream out = Files.newOutputStream(folder.resolve("snapshot"))) {
-            store().writeTo(out);
+            store(Format.VERSION).writeTo(out);
         }
     }
 
-    static Store store() {
+    static Store store(int version) {
         Store store = new Store(SHARD);
-        effects().forEach(store::apply);
+        effects(version).forEach(store::apply);
         return store;
     }
 
-    /** A history with every effect. It leaves outcomes, items, a share in doubt and a kept commit behind. */
-    static List<Effect> effects() {
+    /** A history with every effect that the version has. */
+    static List<Effect> effects(int version) {
+        return Stream.of(firstEffects(), pledgeEffects())
+                .limit(version)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<Effect> pledgeEffects() {
+        RoundId pledged = new RoundId(0, 5, 2, 10);
+        return List.of(
+                new Effect.Pledge(IN, pledged, List.of(5, SHARD)),
+                new Effect.Pledge(OUT, pledged, List.of(5, SHARD)),
+                new Effect.Unpledge(OUT),
+                new Effect.ShareCopy(
+                        new RoundId(0, SHARD, 4, 2),
+                        4,
+                        List.of(new Effect.Held(3, 17, false, new Effect.Use(1, 2, 13, 0, ORDER, null)))));
+    }
+
+    /** It leaves outcomes, items, a share in doubt and a kept commit behind. */
+    private static List<Effect> firstEffects() {
         RoundId resolved = new RoundId(0, 5, 2, 9);
         RoundId inDoubt = new RoundId(0, 5, 2, 10);
         RoundId settled = new RoundId(0, SHARD, 4, 1);

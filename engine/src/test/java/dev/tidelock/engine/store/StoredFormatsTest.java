@@ -25,7 +25,7 @@ class StoredFormatsTest {
     void aStoredRecordHasItsEffects(int version) throws IOException {
         List<Effect> read = new ArrayList<>();
         RecordReader.read(sample(version, "record"), read::add);
-        assertThat(meanings(read)).isEqualTo(meanings(Samples.effects()));
+        assertThat(meanings(read)).isEqualTo(meanings(Samples.effects(version)));
     }
 
     @ParameterizedTest
@@ -40,12 +40,12 @@ class StoredFormatsTest {
         assertThat(part.ends().get(0).ledger(0).done()).isEqualTo(41);
         assertThat(part.ends().get(1).ledger(0).outcome(1).value()).isEqualTo(Samples.ORDER);
         assertThat(part.ends().get(3).items().at(-1)).isEqualTo(Samples.BYTES);
-        assertThat(contents(part)).isEqualTo(contents(Samples.store().part(2)));
+        assertThat(contents(part)).isEqualTo(contents(Samples.store(version).part(2)));
     }
 
     @Test
     void theSampleHasEveryEffect() {
-        assertThat(Samples.effects().stream().<Class<?>>map(Effect::getClass))
+        assertThat(Samples.effects(Format.VERSION).stream().<Class<?>>map(Effect::getClass))
                 .contains(Effect.class.getPermittedSubclasses());
     }
 

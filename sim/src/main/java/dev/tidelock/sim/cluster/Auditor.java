@@ -90,6 +90,7 @@ final class Auditor {
                 decide(commit.round(), commit.prefix());
                 forEachShare(commit.round(), (voter, share) -> settle(voter, share, commit.prefix()));
             }
+            case Effect.ShareCopy copy -> saved(copy.shard(), deployment).ifPresent(voter -> settle(voter, copy));
             case Effect.Resolve resolve -> {
                 checkState(
                         resolve.prefix() == 0 || prefixes.containsKey(round(resolve.round())),
@@ -97,11 +98,19 @@ final class Auditor {
                         resolve);
                 decide(resolve.round(), resolve.prefix());
             }
-            case Effect.Settle settle ->
+            case Effect.Settle settle -> {
                 forEachShare(settle.round(), (voter, _) -> {
                     throw new IllegalStateException(
                             settle + " came while shard " + voter.part().shard() + " was in doubt");
                 });
+                part.shareCopies().stream()
+                        .filter(copy -> copy.round().equals(settle.round()))
+                        .forEach(copy -> checkState(
+                                saved(copy.shard(), deployment).stream()
+                                        .noneMatch(voter -> voter.isAboveMark(copy.round())),
+                                "%s was forgotten before its voter had saved it",
+                                copy));
+            }
             default -> {}
         }
     }
@@ -117,6 +126,26 @@ final class Auditor {
             if (held.step() < prefix && !held.reason() && end.end().kind().port()) {
                 settle(end, held.use(), held.index());
             }
+        }
+    }
+
+    /** A share that only its decider has saved must be one that the voter's next leader would ask for. */
+    private void settle(PartStore voter, Effect.ShareCopy copy) {
+        int firstEnd = voter.part().fragments().stream()
+                .takeWhile(fragment -> fragment.region() != copy.round().region())
+                .mapToInt(fragment -> fragment.ends().size())
+                .sum();
+        for (Effect.Held held : copy.holds()) {
+            int end = firstEnd + held.use().end();
+            checkState(
+                    !voter.isAboveMark(copy.round())
+                            || voter.pledges().stream()
+                                    .anyMatch(pledge -> pledge.end() == end
+                                            && pledge.round().shard()
+                                                    == copy.round().shard()),
+                    "%s was committed without a pledge",
+                    copy);
+            settle(voter.ends().get(end), held.use(), held.index());
         }
     }
 

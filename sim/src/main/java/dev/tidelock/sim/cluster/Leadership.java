@@ -53,6 +53,10 @@ final class Leadership {
         return ended;
     }
 
+    boolean isInOffice() {
+        return !deposed;
+    }
+
     void onEnd(Runnable work) {
         if (ended) {
             work.run();

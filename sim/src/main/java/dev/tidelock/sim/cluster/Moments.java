@@ -23,6 +23,9 @@ final class Moments {
         ABORT("decider", "voter"),
         ACKNOWLEDGEMENT("voter", "decider"),
         QUESTION("voter", "decider"),
+        EARLY_VOTE("voter", "decider"),
+        RECALL("voter", "decider"),
+        COPIES("decider", "voter"),
         ITEMS("writing half", "reading half"),
         CREDIT("reading half", "writing half");
 
@@ -55,6 +58,8 @@ final class Moments {
             Effect.Prepare.class, "voter's share",
             Effect.Resolve.class, "voter's resolution",
             Effect.Commit.class, "decider's commit",
+            Effect.Pledge.class, "voter's pledge",
+            Effect.Unpledge.class, "voter's end of a pledge",
             Effect.Settle.class, "decider's settlement",
             Effect.Use.class, "own step",
             Effect.Append.class, "reading half's item",
@@ -108,6 +113,9 @@ final class Moments {
     private static Talk talk(Messages.Notice notice) {
         if (notice.getKind() == Messages.Notice.Kind.DECISION) {
             return notice.getPrefix() > 0 ? Talk.COMMIT : Talk.ABORT;
+        }
+        if (notice.getKind() == Messages.Notice.Kind.VOTE && notice.getVoterTerm() > 0) {
+            return Talk.EARLY_VOTE;
         }
         return Talk.valueOf(notice.getKind().name());
     }

@@ -30,6 +30,7 @@ final class Nemesis {
                 this::depose,
                 this::pause,
                 this::stallLog,
+                this::stallLogAndFall,
                 this::cut,
                 this::garble,
                 this::troubleClient,
@@ -101,6 +102,19 @@ final class Nemesis {
 
     private void stallLog() {
         someLeader().ifPresent(leader -> leader.stallLog(millisUpTo(random.nextBoolean() ? 100 : 500)));
+    }
+
+    /** The leader runs far ahead of its log before it falls. */
+    private void stallLogAndFall() {
+        someLeader().ifPresent(leader -> {
+            long stallNanos = millisUpTo(150);
+            leader.stallLog(2 * stallNanos);
+            world.clock.after(stallNanos, () -> {
+                if (active && leader.isInOffice()) {
+                    leader.fall(random.nextBoolean() ? 0 : millisUpTo(300), millisUpTo(30));
+                }
+            });
+        });
     }
 
     private Optional<Leadership> someLeader() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks, with a view that no shard has, for a step that is enabled within shards that reach each other. It reads saved
- * state and what clients are waiting for, and counts whatever a round in doubt holds as unavailable.
+ * state and what clients are waiting for, and counts whatever a round in doubt or a pledge holds as unavailable.
  */
 final class ProgressOracle {
     private final World world;
@@ -36,6 +36,9 @@ final class ProgressOracle {
             world.auditor.saved(shard, world.operator.deployment()).ifPresent(part -> parts.put(shard, part));
         }
         for (PartStore part : parts.values()) {
+            part.pledges()
+                    .forEach(pledge ->
+                            inDoubt.add(part.ends().get(pledge.end()).end().name()));
             for (Effect.Prepare share : part.prepared()) {
                 share.holds()
                         .forEach(held -> inDoubt.add(

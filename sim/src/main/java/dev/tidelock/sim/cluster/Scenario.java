@@ -63,7 +63,15 @@ record Scenario(Connector connector, Plan plan) {
             compile("(h[0], h[18]) { { sync(h[i - 1], h[i]) | i : <1..18> } }"),
             IntStream.rangeClosed(0, 18).boxed().collect(Collectors.toMap(hop -> "h[" + hop + "]", hop -> hop)));
 
+    /** Only ports, some behind relays, so that most votes are early. */
+    private static final Scenario STREAM = placed(
+            compile("(a, b, x, y) { sync(a, l) sync(l, m) sync(b, m) sync(m, x) sync(m, r) sync(r, y) }"),
+            Map.of("a", 0, "l", 1, "b", 2, "m", 3, "x", 2, "r", 4, "y", 5));
+
     static Scenario draw(SplittableRandom random) {
+        if (random.nextInt(10) == 0) {
+            return STREAM;
+        }
         if (random.nextInt(50) == 0) {
             return random.nextInt(4) == 0 ? CORRIDOR : BACKLOG;
         }

@@ -44,10 +44,10 @@ class EveryMomentTest {
         }
         System.out.println(runs + " runs with one fall each: " + totals);
 
-        // Questions and aborts need an earlier fault, so the seeded runs must show those.
+        // These need an earlier fault, so the seeded runs must show those.
         assertThat(totals.keySet())
                 .containsAll(Moments.all().stream()
-                        .filter(moment -> !moment.endsWith("QUESTION") && !moment.endsWith("ABORT"))
+                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECALL|COPIES)"))
                         .toList());
     }
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Real engines for scripted tests. A frame and a commit each take one tick of a millisecond, and nothing is random. */
 final class Lockstep {
@@ -35,12 +34,15 @@ final class Lockstep {
         final Engine engine;
         /** It takes no turns, as if its process were stopped. */
         boolean paused;
+        /** Its log saves nothing. */
+        boolean stalled;
+
         /** Its frames are kept back. */
         boolean delayed;
 
         private final ShardState log;
         private final Deque<Turn.Frame> outbox = new ArrayDeque<>();
-        private @Nullable Turn uncommitted;
+        private final Deque<Turn> uncommitted = new ArrayDeque<>();
         private boolean deposed;
 
         private Host(ShardState log) {
@@ -49,14 +51,17 @@ final class Lockstep {
         }
 
         private void takeTurn() {
-            if (uncommitted != null && !deposed) {
-                ByteString record = requireNonNull(uncommitted.record());
+            while (!uncommitted.isEmpty() && !deposed && !stalled) {
+                Turn saved = uncommitted.remove();
+                ByteString record = requireNonNull(saved.record());
                 loggedBytes += record.size();
                 log.apply(record);
-                uncommitted.onCommit();
+                saved.onCommit();
             }
             Turn turn = engine.turn(millis * Clock.MILLISECOND);
-            uncommitted = turn.record() == null ? null : turn;
+            if (turn.record() != null) {
+                uncommitted.add(turn);
+            }
             outbox.addAll(turn.frames());
         }
 
