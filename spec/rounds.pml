@@ -7,6 +7,8 @@
  * A message that was sent may arrive any number of times, in any order, or never. A voter may refuse any step, which
  * covers its other grounds for a short vote. A vote for no steps is left out, since a decider may give up anyway.
  *
+ * A vote that goes before its share is saved is left to pledges.pml.
+ *
  * -DWITHOUT=NAME takes out one of the rules below, and the check must then fail.
  */
 #define NOTHING                 0

@@ -92,6 +92,21 @@ class PlacementTest {
     }
 
     @Test
+    void aHubThatIsCutAnywayKeepsItsBufferWhole() {
+        Plan plan = plan(example("hard/handoff", Map.of()), spread("out[*]"));
+
+        assertThat(plan.portShards().get("in")).isEqualTo(plan.portShards().get("out[4]"));
+        assertThat(wires(plan)).isEqualTo(3);
+    }
+
+    @Test
+    void butNoRegionIsCutForABuffersSake() {
+        Plan plan = plan(example("hard/handoff", Map.of()), at("out[4]", "c"), at("out[*]", "a"));
+
+        assertThat(wires(plan)).isZero();
+    }
+
+    @Test
     void aLossyFoldsIntoItsReader() {
         Plan plan = plan(compile("t(in, out) { lossy(in, x) sync(x, out) }"), at("in", "a"), at("out", "b"));
 

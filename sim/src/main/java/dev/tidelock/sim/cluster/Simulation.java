@@ -69,7 +69,8 @@ public final class Simulation {
         World world = simulation.world;
         world.tripwire.arm(moment, lingerNanos);
         world.clients.forEach(client -> client.issue(5));
-        world.clock.runFor(SECOND);
+        // Long enough for idle pledges to end.
+        world.clock.runFor(2 * SECOND);
         world.timeoutsAllowed = false;
         boolean fell = !world.tripwire.isArmed();
         world.tripwire.disarm();
