@@ -2,6 +2,8 @@ package dev.tidelock.engine;
 
 import dev.tidelock.automaton.Obstacle;
 import dev.tidelock.engine.proto.Messages;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class Claims {
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int ENDS_EXAMINED_AT_A_TIME = 16;
 
     private final Region region;
     private final Context context;
-    private int turnsYielded;
+
+    /** The turn that each higher shard has claimed last, while it lasts. */
+    private final Map<Integer, Object> yieldedTo = new HashMap<>(0);
+
     private boolean watching;
     private boolean shortRound;
     private long pauseNanos = WAIT_NANOS;
@@ -33,13 +39,14 @@ final class Claims {
     }
 
     boolean isYielding() {
-        return turnsYielded > 0;
+        return !yieldedTo.isEmpty();
     }
 
     void receive(Messages.Claim claim) {
-        turnsYielded++;
+        Object turn = new Object();
+        yieldedTo.put(claim.getShard(), turn);
         context.timers.after(claim.getNanos(), () -> {
-            turnsYielded--;
+            yieldedTo.remove(claim.getShard(), turn);
             region.schedule();
         });
         tellChildren(claim);
@@ -66,7 +73,10 @@ final class Claims {
         }
         long turnNanos = VoteTiming.turnNanos(region.subtree.pieces());
         context.count(Counter.CLAIMS);
-        tellChildren(Messages.Claim.newBuilder().setNanos(turnNanos).build());
+        claim(turnNanos);
+        if (starved != null) {
+            endOnceServed(starved, ticket, context.nowNanos + turnNanos);
+        }
         context.timers.after(turnNanos, () -> {
             // A claim that did not help is tried less and less often, but a new request does not wait for that.
             if (starved != null && hasWaitedSince(starved, ticket)) {
@@ -79,6 +89,22 @@ final class Claims {
             watching = false;
             shortRound = false;
         });
+    }
+
+    /** While a turn lasts, every step of the subtree takes the long way, so it ends when it has done its job. */
+    private void endOnceServed(LiveEnd starved, long ticket, long untilNanos) {
+        if (!hasWaitedSince(starved, ticket)) {
+            claim(0);
+        } else if (context.nowNanos + LOOK_NANOS < untilNanos) {
+            context.timers.after(LOOK_NANOS, () -> endOnceServed(starved, ticket, untilNanos));
+        }
+    }
+
+    private void claim(long nanos) {
+        tellChildren(Messages.Claim.newBuilder()
+                .setShard(context.shard())
+                .setNanos(nanos)
+                .build());
     }
 
     private boolean isPausing() {
