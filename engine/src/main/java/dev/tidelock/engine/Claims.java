@@ -2,8 +2,6 @@ package dev.tidelock.engine;
 
 import dev.tidelock.automaton.Obstacle;
 import dev.tidelock.engine.proto.Messages;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Claims {
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int ENDS_EXAMINED_AT_A_TIME = 16;
 
     private final Region region;
     private final Context context;
-
-    /** The turn that each higher shard has claimed last, while it lasts. */
-    private final Map<Integer, Object> yieldedTo = new HashMap<>(0);
-
+    private int turnsYielded;
     private boolean watching;
     private boolean shortRound;
     private long pauseNanos = WAIT_NANOS;
@@ -39,14 +33,13 @@ final class Claims {
     }
 
     boolean isYielding() {
-        return !yieldedTo.isEmpty();
+        return turnsYielded > 0;
     }
 
     void receive(Messages.Claim claim) {
-        Object turn = new Object();
-        yieldedTo.put(claim.getShard(), turn);
+        turnsYielded++;
         context.timers.after(claim.getNanos(), () -> {
-            yieldedTo.remove(claim.getShard(), turn);
+            turnsYielded--;
             region.schedule();
         });
         tellChildren(claim);
@@ -73,10 +66,7 @@ final class Claims {
         }
         long turnNanos = VoteTiming.turnNanos(region.subtree.pieces());
         context.count(Counter.CLAIMS);
-        claim(turnNanos);
-        if (starved != null) {
-            endOnceServed(starved, ticket, context.nowNanos + turnNanos);
-        }
+        tellChildren(Messages.Claim.newBuilder().setNanos(turnNanos).build());
         context.timers.after(turnNanos, () -> {
             // A claim that did not help is tried less and less often, but a new request does not wait for that.
             if (starved != null && hasWaitedSince(starved, ticket)) {
@@ -89,22 +79,6 @@ final class Claims {
             watching = false;
             shortRound = false;
         });
-    }
-
-    /** While a turn lasts, every step of the subtree takes the long way, so it ends when it has done its job. */
-    private void endOnceServed(LiveEnd starved, long ticket, long untilNanos) {
-        if (!hasWaitedSince(starved, ticket)) {
-            claim(0);
-        } else if (context.nowNanos + LOOK_NANOS < untilNanos) {
-            context.timers.after(LOOK_NANOS, () -> endOnceServed(starved, ticket, untilNanos));
-        }
-    }
-
-    private void claim(long nanos) {
-        tellChildren(Messages.Claim.newBuilder()
-                .setShard(context.shard())
-                .setNanos(nanos)
-                .build());
     }
 
     private boolean isPausing() {
