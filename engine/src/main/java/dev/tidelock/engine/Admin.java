@@ -52,6 +52,9 @@ public interface Admin {
      */
     void limitStoredBytes(long bytes);
 
+    /** Every server reads records of this version, so the engine may use what needs it. Until then it uses only the first. */
+    void allowRecordFormat(int version);
+
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();
 }

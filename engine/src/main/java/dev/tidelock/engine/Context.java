@@ -49,6 +49,9 @@ final class Context {
     long nowNanos;
     long recordsCut;
 
+    /** False while some server runs a release that knows no {@link Pledges}. */
+    boolean mayPledge;
+
     /** Buffered items and kept takes in all parts. */
     long storedBytes;
 

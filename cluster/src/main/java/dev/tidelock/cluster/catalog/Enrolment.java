@@ -2,8 +2,12 @@ package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.cluster.Server;
 
-/** A server's row in the catalog. */
-public record Enrolment(Server server, State state) {
+/**
+ * A server's row in the catalog.
+ *
+ * @param recordFormat the latest version of a shard's records that it reads; 0 from release 0.1, which reads version 1
+ */
+public record Enrolment(Server server, State state, int recordFormat) {
     /** Only an active server is given copies. */
     public enum State {
         ACTIVE,
@@ -14,6 +18,6 @@ public record Enrolment(Server server, State state) {
     }
 
     public Enrolment in(State next) {
-        return new Enrolment(server, next);
+        return new Enrolment(server, next, recordFormat);
     }
 }

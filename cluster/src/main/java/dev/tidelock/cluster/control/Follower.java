@@ -14,6 +14,7 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.engine.store.Format;
 import dev.tidelock.replication.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,7 +156,8 @@ public final class Follower {
                 view.confirmed(),
                 copies.fit(),
                 copies.stored(),
-                copies.led());
+                copies.led(),
+                Format.VERSION);
     }
 
     /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */

@@ -30,6 +30,7 @@ final class Roster implements Attendance {
      * @param fit its disk can keep copies
      * @param stored the shards of which it has files
      * @param led the shards that it leads
+     * @param recordFormat see {@link Enrolment}
      */
     record Beat(
             Server server,
@@ -38,7 +39,8 @@ final class Roster implements Attendance {
             boolean admitted,
             boolean fit,
             Set<Integer> stored,
-            Set<Integer> led) {}
+            Set<Integer> led,
+            int recordFormat) {}
 
     static final Method<Beat, ByteString> BEAT = new Method<>("beat", Beat.class, ByteString.class);
 
@@ -67,6 +69,7 @@ final class Roster implements Attendance {
         Enrolment known = catalog.servers().get(beat.server().id());
         if (known == null
                 || !known.server().equals(beat.server())
+                || known.recordFormat() != beat.recordFormat()
                 || (known.state() == Enrolment.State.AWAY && beat.fit())
                 || known.state() == Enrolment.State.REMOVED) {
             writer.update(edit -> enrol(edit, beat));
@@ -106,7 +109,12 @@ final class Roster implements Attendance {
         lastJoinNanos = System.nanoTime();
         // Counted as heard before the edit commits, or it could be marked away again at once.
         note(beat);
-        edit.put(new Enrolment(server, state == Enrolment.State.DRAINING ? state : Enrolment.State.ACTIVE));
+        if (known != null && known.recordFormat() < beat.recordFormat()) {
+            // While it ran the older release, the server dropped the formats from the rows that it learned.
+            edit.base().members().forEach(edit::put);
+        }
+        edit.put(new Enrolment(
+                server, state == Enrolment.State.DRAINING ? state : Enrolment.State.ACTIVE, beat.recordFormat()));
     }
 
     /** See {@link Founding}. */

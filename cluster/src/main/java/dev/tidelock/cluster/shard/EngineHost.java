@@ -50,6 +50,7 @@ public final class EngineHost implements Leadership {
     private final Inbox inbox = new Inbox();
     private final EndActions endActions = new EndActions();
     private final ReentrantLock turning = new ReentrantLock();
+    private int recordFormat;
     private volatile boolean ended;
     private volatile boolean wakeOnInput;
     private volatile boolean relayDue;
@@ -94,6 +95,14 @@ public final class EngineHost implements Leadership {
 
     long term() {
         return term;
+    }
+
+    /** From the steward's thread. */
+    void allowRecordFormat(int version) {
+        if (version != recordFormat) {
+            recordFormat = version;
+            submit(0, allowed -> allowed.admin().allowRecordFormat(version));
+        }
     }
 
     long inboxBytes() {

@@ -51,6 +51,7 @@ public final class Steward implements AutoCloseable {
     private long assignedVersion;
     private boolean assignedConfirmed;
     private boolean housed;
+    private int recordFormat;
     private Deadline nextSave = Deadline.after(Duration.ZERO);
     private Deadline chores = Deadline.after(Duration.ZERO);
 
@@ -158,6 +159,7 @@ public final class Steward implements AutoCloseable {
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
                     && (housed || !new Staffing(catalog).isWaiting(self));
+            recordFormat = catalog.recordFormat();
             assignedVersion = catalog.version();
             assignedConfirmed = confirmed;
         }
@@ -168,6 +170,12 @@ public final class Steward implements AutoCloseable {
             // A copy that lost its disk may know nobody else from whom to learn the catalog.
             reports.forEach(report -> report.lagging().forEach(server -> leaders.claim(report.shard(), server)));
             gauges.sample(catalog, reports);
+        }
+        for (Copy copy : copies.all()) {
+            EngineHost host = copy.host();
+            if (host != null) {
+                host.allowRecordFormat(recordFormat);
+            }
         }
         handovers.review(catalog);
         health = judge(catalog);

@@ -148,7 +148,7 @@ class RepairPlanTest {
             for (int i = 0; i < servers; i++) {
                 int machine = i % machines;
                 Server server = new Server("s" + i, "site" + machine % sites, "machine" + machine, "", "", "", cores);
-                edit.put(new Enrolment(server, Enrolment.State.ACTIVE));
+                edit.put(new Enrolment(server, Enrolment.State.ACTIVE, 0));
             }
         });
         edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));

@@ -4,8 +4,12 @@ package dev.tidelock.engine.store;
  * The numbers in a stored record. A record is empty, or a version and then tagged effects. Each value is written once
  * in a record, and referred to by number after that.
  */
-final class Format {
-    static final int VERSION = 2;
+public final class Format {
+    /** The latest that this release reads. A record has the lowest that covers its effects, so older servers can follow. */
+    public static final int VERSION = 2;
+
+    static final int FIRST_VERSION = 1;
+    public static final int PLEDGES_VERSION = 2;
 
     static final int SELECT = 1;
     static final int INSTALL = 2;
@@ -26,7 +30,7 @@ final class Format {
     static final int COMMIT = 17;
     static final int SETTLE = 18;
 
-    // From version 2 on.
+    // From PLEDGES_VERSION on.
     static final int PLEDGE = 19;
     static final int UNPLEDGE = 20;
     static final int SHARE_COPY = 21;

@@ -47,7 +47,7 @@ public final class RecordReader {
             return;
         }
         int version = small();
-        if (version < 1 || version > Format.VERSION) {
+        if (version < Format.FIRST_VERSION || version > Format.VERSION) {
             throw new IOException(
                     "a record has format " + version + ", and this release reads up to " + Format.VERSION);
         }

@@ -16,6 +16,7 @@ public final class RecordWriter {
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     private IdentityHashMap<Value, Integer> values = new IdentityHashMap<>();
+    private int version = Format.FIRST_VERSION;
     private long lastStep;
     private boolean empty = true;
 
@@ -31,10 +32,15 @@ public final class RecordWriter {
     public void write(Effect effect) {
         try {
             if (empty) {
-                numbers(Format.VERSION);
+                numbers(version);
                 empty = false;
             }
             encode(effect);
+            if (effect instanceof Effect.Pledge
+                    || effect instanceof Effect.Unpledge
+                    || effect instanceof Effect.ShareCopy) {
+                version = Format.PLEDGES_VERSION;
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -47,14 +53,19 @@ public final class RecordWriter {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        ByteString record = UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
+        byte[] record = bytes.toByteArray();
+        if (!empty) {
+            // The version takes one byte, and is known only now.
+            record[0] = (byte) CodedOutputStream.encodeZigZag32(version);
+        }
         bytes.reset();
         if (!values.isEmpty()) {
             values = new IdentityHashMap<>(values.size());
         }
         lastStep = 0;
         empty = true;
-        return record;
+        version = Format.FIRST_VERSION;
+        return UnsafeByteOperations.unsafeWrap(record);
     }
 
     private void encode(Effect effect) throws IOException {

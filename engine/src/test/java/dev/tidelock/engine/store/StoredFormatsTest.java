@@ -43,6 +43,17 @@ class StoredFormatsTest {
         assertThat(contents(part)).isEqualTo(contents(Samples.store(version).part(2)));
     }
 
+    @ParameterizedTest
+    @MethodSource("versions")
+    void aRecordHasTheLowestVersionThatCoversIt(int version) throws IOException {
+        RecordWriter record = new RecordWriter();
+        Samples.effects(Format.VERSION).forEach(record::write);
+        record.finish();
+        Samples.effects(version).forEach(record::write);
+
+        assertThat(record.finish().newCodedInput().readSInt32()).isEqualTo(version);
+    }
+
     @Test
     void theSampleHasEveryEffect() {
         assertThat(Samples.effects(Format.VERSION).stream().<Class<?>>map(Effect::getClass))

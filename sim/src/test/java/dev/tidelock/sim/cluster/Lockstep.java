@@ -9,6 +9,7 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.store.Format;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class Lockstep {
         private Host(ShardState log) {
             this.log = log;
             this.engine = log.lead(++terms, millis * Clock.MILLISECOND);
+            engine.admin().allowRecordFormat(Format.VERSION);
         }
 
         private void takeTurn() {
