@@ -16,7 +16,7 @@ class FairnessTest {
     private static final String MERGE = "(a, b, c, out) { sync(a, m) sync(b, m) sync(c, m) sync(m, out) }";
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "a=1 b=2 c=3 m=0 out=0", "a=0 b=1 c=1 m=0 out=2"})
+    @ValueSource(strings = {"", "a=1 b=2 c=3 m=0 out=0", "a=0 b=1 c=1 m=0 out=2", "a=0 b=1 c=2 m=0 out=0"})
     void theWriterThatHasWaitedLongestIsServedFirst(String placement) {
         Lockstep cluster = new Lockstep(MERGE, placement);
         assertServedInOrder(cluster, Stream.of("c", "a", "b").map(cluster::open).toList());
@@ -49,7 +49,7 @@ class FairnessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "a=1 b=2 c=3 m=0 out=0", "a=0 b=1 c=1 m=0 out=2"})
+    @ValueSource(strings = {"", "a=1 b=2 c=3 m=0 out=0", "a=0 b=1 c=1 m=0 out=2", "a=1 b=2 c=0 m=0 out=0"})
     void aScarceReaderIsSharedEvenlyWhateverTheWritersWindows(String placement) {
         Lockstep cluster = new Lockstep(MERGE, placement);
         List<Service> writers = Stream.of("a", "b", "c").map(cluster::open).toList();
