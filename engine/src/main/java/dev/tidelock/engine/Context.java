@@ -47,7 +47,6 @@ final class Context {
     private long tickets;
     private long rounds;
     long nowNanos;
-    long recordsCut;
 
     /** False while some server runs a release that knows no {@link Pledges}. */
     boolean mayPledge;
@@ -113,7 +112,6 @@ final class Context {
         recordsCut++;
         recordIsUrgent = false;
         lingerUntilNanos = Long.MAX_VALUE;
-        recordsCut++;
         afterCommit.add(() -> recordsSaved++);
         List<Runnable> taken = afterCommit;
         afterCommit = new ArrayList<>();

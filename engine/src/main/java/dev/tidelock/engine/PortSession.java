@@ -197,7 +197,7 @@ final class PortSession implements Session {
 
     /** Answers to consecutive operations, which wait for the same record. */
     private final class Answers implements Runnable {
-        private final long record = context.recordsCut;
+        private final long record = context.openRecord();
         private final long firstSeq;
         private final List<Effect.Use> outcomes = new ArrayList<>();
 
@@ -207,7 +207,7 @@ final class PortSession implements Session {
         }
 
         boolean extend(long seq, Effect.Use outcome) {
-            return record == context.recordsCut && seq == firstSeq + outcomes.size() && outcomes.add(outcome);
+            return record == context.openRecord() && seq == firstSeq + outcomes.size() && outcomes.add(outcome);
         }
 
         @Override
