@@ -1,6 +1,8 @@
 package dev.tidelock.replication.raft;
 
 import dev.tidelock.replication.Stalls;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +30,7 @@ final class Elections {
     private long heardNanos = System.nanoTime();
     private long campaignNanos = heardNanos;
     private long votedUntilNanos = heardNanos;
-    private long gaveWayNanos;
-    private String gaveWayTo = "";
+    private final Map<String, Long> gaveWayAtNanos = new HashMap<>();
     private String lastLeader = "";
     private long candidacyTerm;
     private long candidacyEndsNanos;
@@ -41,7 +42,6 @@ final class Elections {
         this.timeoutNanos = timeoutNanos;
         this.stalls = stalls;
         this.wake = wake;
-        gaveWayNanos = heardNanos - 2 * timeoutNanos;
     }
 
     @Nullable
@@ -66,7 +66,7 @@ final class Elections {
         heardNanos = now;
         campaignNanos = heardNanos;
         votedUntilNanos = heardNanos;
-        gaveWayNanos = heardNanos - 2 * timeoutNanos;
+        gaveWayAtNanos.clear();
         candidacyTimeouts = 1;
     }
 
@@ -114,17 +114,20 @@ final class Elections {
     synchronized void grantedPreVote(String candidate) {
         long now = System.nanoTime();
         // Not every time: a candidate that can send but not receive would hold everyone back for good.
-        if (now - gaveWayNanos >= 2 * timeoutNanos) {
-            gaveWayNanos = now;
-            gaveWayTo = candidate;
-            holdBack(now + givingWayNanos());
+        Long lastNanos = gaveWayAtNanos.get(candidate);
+        if (lastNanos == null || now - lastNanos >= 2 * timeoutNanos) {
+            gaveWayAtNanos.put(candidate, now);
+            holdBack(now + givingWayNanos(candidate));
         }
     }
 
     /** Whether pre-votes granted to this copy should be ignored. */
     synchronized boolean givesWay() {
         long now = System.nanoTime();
-        return !wantsLeader() || (now - gaveWayNanos < givingWayNanos() && gaveWayTo.compareTo(self) < 0);
+        return !wantsLeader()
+                || gaveWayAtNanos.entrySet().stream()
+                        .anyMatch(to ->
+                                to.getKey().compareTo(self) < 0 && now - to.getValue() < givingWayNanos(to.getKey()));
     }
 
     /** How long a leader may be silent. */
@@ -132,8 +135,9 @@ final class Elections {
         return stalls.patienceNanos(timeoutNanos + dozeNanos);
     }
 
-    private long givingWayNanos() {
-        return timeoutNanos * 2 / 5;
+    /** A leader that has lost its majority may well be deaf, so it gets only the time that a healthy one needs. */
+    private long givingWayNanos(String candidate) {
+        return candidate.equals(lastLeader) ? timeoutNanos / 10 : timeoutNanos * 2 / 5;
     }
 
     /** Zero or less if it is time to campaign. */

@@ -163,6 +163,8 @@ final class Run {
             node.follow(node.term(), "its disk has stalled");
         } else if (leftNanos <= 0 && lastChanceGiven) {
             node.follow(node.term(), "no majority answers");
+            // At once, because its pre-vote is how followers that still hear it learn that it has resigned.
+            campaign = Workers.run(node::campaign);
         }
         // If it was this process that stood still, the replies are about to come.
         lastChanceGiven = leftNanos <= 0;

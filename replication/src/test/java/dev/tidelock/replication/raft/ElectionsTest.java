@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.replication.Stalls;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ElectionsTest {
@@ -35,6 +36,22 @@ class ElectionsTest {
         assertThat(b.nanosUntilCampaign()).isGreaterThan(usualNanos);
         b.heardFromLeader("a");
         assertThat(b.patienceNanos()).isEqualTo(usualNanos);
+    }
+
+    @Test
+    void aDeafLeadersPreVoteDoesNotKeepTheOthersFromGivingWayToEachOther() {
+        Elections a = following("a", "c");
+        Elections b = following("b", "c");
+        for (Elections follower : List.of(a, b)) {
+            follower.lost("c");
+            follower.grantedPreVote("c");
+            assertThat(follower.nanosUntilCampaign())
+                    .isLessThanOrEqualTo(Duration.ofMinutes(6).toNanos());
+        }
+        a.grantedPreVote("b");
+        b.grantedPreVote("a");
+        assertThat(a.givesWay()).isFalse();
+        assertThat(b.givesWay()).isTrue();
     }
 
     @Test
