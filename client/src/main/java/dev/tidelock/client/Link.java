@@ -50,6 +50,8 @@ final class Link {
     private static final int ABANDON_TICKS = Loop.ticks(10_000);
 
     private static final int EAGER_SEARCH_TICKS = Loop.ticks(2_000);
+    private static final int FIRST_STRAY_TICKS = Loop.ticks(1_000);
+    private static final int LONGEST_STRAY_TICKS = Loop.ticks(5_000);
     /** A port that was open may be missing for a moment while its connector is redeployed. */
     private static final int UNKNOWN_PORT_TICKS = Loop.ticks(5_000);
 
@@ -68,6 +70,8 @@ final class Link {
     private boolean stopped;
     private int searchTicks;
     private int rounds;
+    private int strays;
+    private int strayAtTick = FIRST_STRAY_TICKS;
     private int unknownPortSinceTick = -1;
     private String trouble = "no server has answered";
 
@@ -126,7 +130,8 @@ final class Link {
                 other.broke("no answer");
             }
         }
-        int ticksPerRound = Loop.ticks(searchTicks < EAGER_SEARCH_TICKS ? 75 : 250);
+        // A server that knows of no leader holds the stream until it does, so then there is no hurry to ask another.
+        int ticksPerRound = Loop.ticks(searchTicks < EAGER_SEARCH_TICKS ? 75 : attempts.isEmpty() ? 250 : 1_000);
         if (searchTicks++ % ticksPerRound == 0) {
             asked.clear();
             askNext();
@@ -146,21 +151,31 @@ final class Link {
         return streams;
     }
 
-    /** Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved. */
+    /**
+     * Asks the port's copies in turn, and now and then any server, in case they have all moved. Not often: after a
+     * power cut, every client would shake hands with every server.
+     */
     private void askNext() {
         int round = rounds++;
-        if (round % 4 == 3 || !askOneOf(copies, round)) {
-            askOneOf(servers.healthiestFirst(), copies.isEmpty() ? round : round / 4);
+        if (copies.isEmpty()) {
+            askOneOf(servers.healthiestFirst(), round);
+            return;
+        }
+        askOneOf(copies, round);
+        if (searchTicks >= strayAtTick) {
+            strayAtTick = searchTicks + Math.min(searchTicks, LONGEST_STRAY_TICKS);
+            List<String> others = servers.healthiestFirst();
+            others.removeAll(copies);
+            askOneOf(others, strays++);
         }
     }
 
-    private boolean askOneOf(List<String> addresses, int start) {
+    private void askOneOf(List<String> addresses, int start) {
         for (int i = 0; i < addresses.size(); i++) {
             if (ask(addresses.get((start + i) % addresses.size()))) {
-                return true;
+                return;
             }
         }
-        return false;
     }
 
     private boolean ask(String address) {
@@ -179,6 +194,8 @@ final class Link {
         List.copyOf(attempts.values()).forEach(Stream::drop);
         asked.clear();
         searchTicks = 0;
+        strays = 0;
+        strayAtTick = FIRST_STRAY_TICKS;
         unknownPortSinceTick = -1;
     }
 

@@ -162,6 +162,20 @@ class PortStreamTest {
     }
 
     @Test
+    void aClientThatComesDuringAnElectionIsToldOfTheWinner() throws Exception {
+        StubMember winner = StubMember.start("s2");
+        member.follow(null);
+        try (RawStream stream = new RawStream(member.self().address(), "orders/in", "c")) {
+            member.doubted.join();
+            member.follow(winner);
+            assertThat(stream.next().getRedirect().getLeader())
+                    .isEqualTo(winner.self().address());
+        } finally {
+            winner.stopServer();
+        }
+    }
+
+    @Test
     void aPortThatTheShardLacksIsGoneOnlyIfTheCatalogSaysSo() throws Exception {
         try (RawStream stream = open("orders/in")) {
             shard.answer(caller -> caller.failed(Problem.NO_SUCH_PORT, "frozen"));

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Real servers' doors in front of a cluster that a test controls, for states that a real one passes too quickly. */
@@ -29,6 +30,7 @@ final class StubMember implements Member, Directory {
     final Map<String, Operation> catalog = new ConcurrentHashMap<>(known);
 
     final StubShard shard = new StubShard();
+    final CompletableFuture<Boolean> doubted = new CompletableFuture<>();
     volatile boolean catalogAnswers = true;
     volatile @Nullable StubMember believedLeader = this;
 
@@ -135,7 +137,10 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
-    public void doubt(int id) {}
+    public void doubt(int id) {
+        // Late enough for an answer that did not wait to have been given.
+        var _ = doubted.completeOnTimeout(true, 100, TimeUnit.MILLISECONDS);
+    }
 
     @Override
     public CompletableFuture<Boolean> refresh() {

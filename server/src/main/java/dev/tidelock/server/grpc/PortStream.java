@@ -115,14 +115,18 @@ final class PortStream extends ServerCall.Listener<Request> {
                             stopHeartbeat();
                             if (thrown != null) {
                                 fail(thrown);
-                            } else if (!ending) {
-                                attach(admitted, route, first);
+                            } else {
+                                var _ = ports.awaitLeader(route.shard())
+                                        .thenRunAsync(() -> attach(admitted, route, first), thread);
                             }
                         },
                         thread);
     }
 
     private void attach(PortClient admitted, Route route, Batch first) {
+        if (ending) {
+            return;
+        }
         session = ports.open(admitted, route, thread, this::send);
         if (session == null) {
             send(Response.newBuilder()

@@ -21,6 +21,7 @@ public final class Ports {
     private final Member member;
     private final Directory directory;
     private final Metrics metrics;
+    private final LeaderWatch leaderWatch = new LeaderWatch(shard -> leader(shard) != null);
 
     public Ports(Member member, Metrics metrics) {
         this.member = member;
@@ -63,6 +64,11 @@ public final class Ports {
         var session = new ShardSession(this, client, route, leadership, thread, listener);
         session.open();
         return session;
+    }
+
+    /** Completes once there is somewhere to send a client, here or elsewhere; or after a second without. */
+    public CompletableFuture<Void> awaitLeader(int shard) {
+        return leaderWatch.await(shard);
     }
 
     /** Where a client should go instead. */
