@@ -49,7 +49,7 @@ measure() {
 }
 
 await_measuring() {
-  until grep -q measure "$dir/progress"; do
+  until grep -qs measure "$dir/progress"; do
     kill -0 "$bench_pid"
     sleep 0.2
   done

@@ -3,10 +3,9 @@ package dev.tidelock.cluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** One server's part in the cluster: its copies of shards and of the catalog, and the engines that it leads. */
-public interface Member extends AutoCloseable {
+public interface Member extends Venue, AutoCloseable {
     /**
      * Starts listening and returns, without waiting for any other server.
      *
@@ -16,18 +15,13 @@ public interface Member extends AutoCloseable {
         return RunningMember.start(config);
     }
 
-    Server self();
-
-    Directory directory();
-
-    /** Null unless this server leads the shard now. */
-    @Nullable
-    Leadership leadership(int shard);
-
     /** Answers other servers' requests under {@code name}, and returns the means to ask them the same. */
     Service service(String name, Service.Handler handler);
 
     ClusterAdmin admin();
+
+    /** Runs {@code drill} once, and waits for it, if this server is about to take over a busy shard while still cold. */
+    void onWarmUp(Runnable drill);
 
     /** Never blocks. */
     Health health();

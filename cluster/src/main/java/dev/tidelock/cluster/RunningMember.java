@@ -36,6 +36,7 @@ final class RunningMember implements Member {
     private final Services services;
     private final Copies copies;
     private final Gauges gauges;
+    private final WarmUps warmUps;
     private final Steward steward;
     private final Follower follower;
     private final Directory directory;
@@ -73,7 +74,7 @@ final class RunningMember implements Member {
         Tally tally = new Tally();
         copies = new Copies(transport, replication, view, leaders, tally, controller);
         gauges = new Gauges(copies, tally);
-        WarmUps warmUps = new WarmUps(copies, calls);
+        warmUps = new WarmUps(copies, calls, tally);
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         directory = new CatalogDirectory(view, leaders, follower);
@@ -114,6 +115,11 @@ final class RunningMember implements Member {
     @Override
     public ClusterAdmin admin() {
         return admin;
+    }
+
+    @Override
+    public void onWarmUp(Runnable drill) {
+        warmUps.setDrill(drill);
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
  * This server's copy of one Raft group. Every method is safe from any thread. Futures fail with an {@link
  * java.io.IOException} whose message is meant for people, and the call may then be repeated.
  */
-public interface Group extends AutoCloseable {
+public interface Group extends Appender, AutoCloseable {
     int MAX_RECORD_BYTES = 96 << 20;
 
     /** Learns what became of an appended record. */
@@ -25,17 +25,6 @@ public interface Group extends AutoCloseable {
     }
 
     String id();
-
-    /**
-     * Appends a record, which may be empty, if this copy still leads in {@code expectedTerm}. The records that
-     * survive from a term are always a prefix of those appended in it. The array must not be changed afterwards.
-     *
-     * <p>Blocks while {@link #hasRoom} is false, so the apply thread and network threads must ask that first.
-     */
-    void append(long expectedTerm, byte[] record, Completion completion);
-
-    /** Whether the outstanding records are few and small enough for {@link #append} to return at once. */
-    boolean hasRoom();
 
     /** The server that this copy takes for the leader. Cheap, and never blocks. */
     Optional<String> leader();

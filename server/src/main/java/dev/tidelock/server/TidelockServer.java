@@ -91,6 +91,7 @@ public final class TidelockServer implements AutoCloseable {
                     config.http(),
                     () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));
             Server self = member.self();
+            member.onWarmUp(() -> new Drill(self, network, admin).run());
             LOG.info(
                     "Server {} at site {} listens on {} (gRPC) and {}",
                     self.id(),

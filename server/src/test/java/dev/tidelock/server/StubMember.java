@@ -92,6 +92,9 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
+    public void onWarmUp(Runnable drill) {}
+
+    @Override
     public Health health() {
         return new Health(catalogAnswers, "");
     }

@@ -6,7 +6,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Turn;
-import dev.tidelock.replication.Group;
+import dev.tidelock.replication.Appender;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ public final class EngineHost implements Leadership {
     /** What a host needs from the server around it. */
     interface Surroundings {
         /** The shard's group. It may block while the copy is starting. */
-        Group group();
+        Appender group();
 
         void send(long term, Turn.Frame frame);
 
@@ -256,7 +256,7 @@ public final class EngineHost implements Leadership {
         surroundings.broke(this);
     }
 
-    private void serve(Group group) {
+    private void serve(Appender group) {
         while (!ended) {
             // A commit releases votes and decisions.
             boolean committed = turns.answer();

@@ -5,6 +5,7 @@ import static dev.tidelock.cluster.shard.EngineHost.nowNanos;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.replication.Appender;
 import dev.tidelock.replication.Group;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -61,7 +62,7 @@ final class Turns {
         return uncommittedRecords > 0;
     }
 
-    boolean hasRoom(Group group) {
+    boolean hasRoom(Appender group) {
         return uncommittedBytes < MAX_UNCOMMITTED_BYTES && group.hasRoom();
     }
 
@@ -80,7 +81,7 @@ final class Turns {
         return Math.min(gatheredAtNanos, Math.max(allowedNanos(), wantedNanos()));
     }
 
-    void take(Group group) {
+    void take(Appender group) {
         long began = nowNanos();
         pacing.received(began, inbox.runBatch(engine));
         Turn turn = engine.turn(nowNanos());
@@ -128,7 +129,7 @@ final class Turns {
         tally.framesSent.add(turn.frames().size());
     }
 
-    private void append(Group group, Appended appended, ByteString record) {
+    private void append(Appender group, Appended appended, ByteString record) {
         uncommittedRecords++;
         uncommittedBytes += appended.bytes();
         tally.records.increment();

@@ -92,6 +92,10 @@ public final class GrpcServer implements Closeable {
         return new GrpcServer(builder.build().start());
     }
 
+    public int port() {
+        return server.getPort();
+    }
+
     @Override
     public void close() {
         server.shutdownNow();

@@ -5,8 +5,8 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
-import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.Venue;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds ports and opens sessions on them, for gRPC and HTTP alike. Any thread may call it, and none is blocked. */
 public final class Ports {
-    private final Member member;
+    private final Venue member;
     private final Directory directory;
     private final Metrics metrics;
     private final LeaderWatch leaderWatch = new LeaderWatch(shard -> leader(shard) != null);
 
-    public Ports(Member member, Metrics metrics) {
+    public Ports(Venue member, Metrics metrics) {
         this.member = member;
         this.directory = member.directory();
         this.metrics = metrics;

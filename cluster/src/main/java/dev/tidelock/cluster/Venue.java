@@ -1,0 +1,14 @@
+package dev.tidelock.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/** What serving a port takes: where the ports are, and the engines that run here. */
+public interface Venue {
+    Server self();
+
+    Directory directory();
+
+    /** Null unless this server leads the shard now. */
+    @Nullable
+    Leadership leadership(int shard);
+}

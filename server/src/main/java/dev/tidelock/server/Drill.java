@@ -1,0 +1,140 @@
+package dev.tidelock.server;
+
+import com.google.common.net.HostAndPort;
+import dev.tidelock.client.Callback;
+import dev.tidelock.client.ClusterOptions;
+import dev.tidelock.client.Outcome;
+import dev.tidelock.client.Payload;
+import dev.tidelock.client.PortWriter;
+import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.MockUp;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Network;
+import dev.tidelock.server.grpc.GrpcServer;
+import dev.tidelock.server.metrics.Metrics;
+import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.security.Gatekeeper;
+import dev.tidelock.treo.Treo;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends made-up puts through this process's gRPC code and engines, so that the JVM compiles them before a busy shard's
+ * clients all arrive at once. They use a listener of their own on loopback, which admits nobody else.
+ */
+final class Drill {
+    private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
+    private static final String NAME = "drill";
+
+    /** A step within a shard, a step across a cut, and a buffer of each kind. */
+    private static final String TREO = """
+            import reo.fifo; import reo.filter; import reo.sync;
+            drill(in, out, kept, near, far, sent) {
+              filter<"value.number >= 0">(in, hub) sync(hub, out) fifo<64>(hub, kept)
+              sync(near, far) fifo<64>(near, sent)
+            }""";
+
+    private static final List<PlacementRule> PLACEMENT = List.of(
+            new PlacementRule("near", "a", null, false),
+            new PlacementRule("far", "b", null, false),
+            new PlacementRule("sent", "b", null, false));
+    private static final int WRITERS_A_PORT = 4;
+    private static final int ROUNDS = 600;
+    private static final Duration LONGEST = Duration.ofSeconds(5);
+
+    /** Leaves the processor to the compiler, and to the real copies. */
+    private static final Duration REST = Duration.ofMillis(3);
+
+    private final Server self;
+    private final Network network;
+    private final AdminApi admin;
+    private final String token = UUID.randomUUID().toString();
+    private final List<Tidelock> connections = new ArrayList<>();
+    private final AtomicInteger taken = new AtomicInteger();
+
+    Drill(Server self, Network network, AdminApi admin) {
+        this.self = self;
+        this.network = network;
+        this.admin = admin;
+    }
+
+    /** Takes a few seconds, and returns how many items went through. A failure only leaves the server cold. */
+    int run() {
+        long beganNanos = System.nanoTime();
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        var metrics = new Metrics(List::of, () -> true);
+        try (var mockUp = new MockUp(self, NAME, Treo.compileText(NAME, TREO, Map.of()), PLACEMENT);
+                var door = GrpcServer.start(
+                        address, null, network, gatekeeper(), new Ports(mockUp, metrics), admin, metrics)) {
+            try {
+                String host = address.getAddress().getHostAddress();
+                practise(ClusterOptions.of(
+                                HostAndPort.fromParts(host, door.port()).toString())
+                        .withToken(token));
+            } finally {
+                connections.forEach(Tidelock::close);
+            }
+            LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Could not warm up: {}", e.toString());
+        }
+        return taken.get();
+    }
+
+    private Gatekeeper gatekeeper() {
+        return authorization -> {
+            if (!("Bearer " + token).equals(authorization)) {
+                throw Failure.UNAUTHENTICATED.because("this listener is not for clients");
+            }
+            return Gatekeeper.OPEN.admit(authorization);
+        };
+    }
+
+    private void practise(ClusterOptions options) {
+        for (String port : List.of("out", "kept", "far", "sent")) {
+            connect(options).reader(NAME + "/" + port).subscribe(new Callback() {
+                @Override
+                public void onOutcome(Outcome outcome) {
+                    taken.incrementAndGet();
+                }
+
+                @Override
+                public void onError(long seq, TidelockException error) {}
+            });
+        }
+        List<PortWriter> writers = new ArrayList<>();
+        for (int i = 0; i < WRITERS_A_PORT; i++) {
+            writers.add(connect(options).writer(NAME + "/in"));
+            writers.add(connect(options).writer(NAME + "/near"));
+        }
+        Deadline deadline = Deadline.after(LONGEST);
+        for (int round = 0; round < ROUNDS && !deadline.passed() && !Waiting.stopping(); round++) {
+            Payload item = Payload.json("{\"text\": \"made up\", \"number\": " + round + "}");
+            CompletableFuture<?>[] puts =
+                    writers.stream().map(writer -> writer.putAsync(item)).toArray(CompletableFuture<?>[]::new);
+            Waiting.done(CompletableFuture.allOf(puts), deadline.left());
+            Waiting.sleep(REST);
+        }
+    }
+
+    private Tidelock connect(ClusterOptions options) {
+        connections.add(Tidelock.connect(options));
+        return connections.getLast();
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tidelock.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.Network;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class DrillTest {
+    @Test
+    void itsMadeUpItemsReallyFlow() throws IOException {
+        StubMember member = StubMember.start("s1");
+        try (var network = new Network();
+                var admin = new AdminApi(member.admin())) {
+            assertThat(new Drill(member.self(), network, admin).run()).isGreaterThan(1_000);
+        } finally {
+            member.stopServer();
+        }
+    }
+}
