@@ -91,9 +91,41 @@ channel has no back-off. The window bounds each stream but not a connection, who
 hold 2 MiB outside the heap.
 
 In SOFAJRaft, no wrong assumption was found in `apply`, `stepDown`, voting, `electSelf`, `TimeoutNow`, `AppendEntries`, or the log manager's
-handling of conflicts and snapshots. Its replicator and snapshot copier were not read. Two things to keep in mind: `stepDown` goes on
+handling of conflicts and snapshots. Two things to keep in mind: `stepDown` goes on
 when saving the term fails, so `Health` must stop the copy; and a full disk queue refuses one record and takes the next, so its size must stay
 above what can be outstanding.
+
+A second reading took in `Replicator`, `ReplicatorGroupImpl`, `BallotBox`, `Ballot`, `ConfigurationManager`, `SnapshotExecutorImpl`,
+`LocalSnapshotCopier`, `CopySession`, `LocalSnapshotStorage`, the client service, and the node's transfer of leadership.
+
+| Assumed | In fact | Now |
+|---|---|---|
+| A follower that accepts a heartbeat has learned its commit index, so it may rest. | `BallotBox` drops the index if the apply queue is full, and the heartbeat still succeeds. In a group that then fell idle, the follower never applied the tail, and could not be handed its shard. | It refuses pulses until it has the index. `GroupTest` showed it with 2,500 commits. |
+| A failed heartbeat or append is retried. | It is, after 100 ms. A follower's mismatch is probed back one entry a round trip. | Left: a deposed leader has at most 1,024 such entries. |
+| A handover that times out leaves the term as it was. | It announces the same term again. | `Applier` already ends it. |
+| A change of one member is safe with the ballot box's "commit all before it". | 1.4.1 always goes through a joint entry. | Nothing to do. |
+
+These were found by reading, were not reproduced, and are left. None loses data.
+
+- The replicator computes a timer's delay from two readings of the time of day, some microseconds apart. A jump backwards between them
+  delays one follower's heartbeat or retry by the size of the jump, or until the next election.
+- All groups share one timer thread, which takes a replicator's lock. A replicator that reads its log from a slow disk delays other
+  heartbeats. Records and pulses do not pass through that thread.
+- A follower that has applied past the snapshot that it is sent refuses it until the leader has a newer one. That takes more
+  unacknowledged records in flight than lie between two snapshots.
+- The copier ignores an error in closing a fetched file. Our checksum finds a short one, and the copy then starts empty.
+
+### The gate during a drain
+
+A second reading of 4665d2f and e32f62f, against `ConfigurationManager` and `spec/gate.pml`, found no fault. What it checked:
+
+- A change that lies in a snapshot is reported as none. That is safe, since it is committed: a copy that voted for the leaver and then
+  logged it did so from a leader of that term or later, and the other holder reports that term.
+- An answer reads its members after its position. Members that are newer than the position count as not held, so more servers are asked.
+- With an even number of members, half suffice, because the other half is no majority.
+- `RaftNode.lastChange` had no test against the library. `MembershipTest` now has a group in which only one log holds the leaving.
+
+The model has only the replacement of one follower. A leader that leaves goes through four members, which is tested but not modelled.
 
 ## Logic that was written twice
 
