@@ -5,7 +5,10 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.shard.Copies;
+import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.Leaders;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
-record CatalogDirectory(CatalogView view, Leaders leaders, Follower follower) implements Directory {
+record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower) implements Directory {
+    private static final Duration RECENT_CLAIM = Duration.ofMillis(300);
+
     @Override
     public @Nullable Route port(String connector, String port) {
         Layout.PortPlace found = places(connector).get(port);
@@ -40,8 +45,19 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Follower follower) im
 
     @Override
     public @Nullable Server leader(int shard) {
-        String leader = leaders.leader(shard);
+        String leader = leaderId(shard);
         return leader == null ? null : view.get().server(leader);
+    }
+
+    /** A copy here hears of an election sooner than a claim can tell of it. One that has stopped hears nothing. */
+    private @Nullable String leaderId(int shard) {
+        Copy copy = local.get(shard);
+        if (copy == null) {
+            return leaders.leader(shard);
+        }
+        return copy.group()
+                .leader()
+                .orElseGet(() -> leaders.confirmedWithin(shard, RECENT_CLAIM) ? leaders.leader(shard) : null);
     }
 
     @Override

@@ -77,7 +77,7 @@ final class RunningMember implements Member {
         warmUps = new WarmUps(copies, calls, tally);
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
-        directory = new CatalogDirectory(view, leaders, follower);
+        directory = new CatalogDirectory(view, leaders, copies, follower);
         admin = new AdminDesk(view, follower, calls, leaders, leaderCalls);
 
         controller.serve();

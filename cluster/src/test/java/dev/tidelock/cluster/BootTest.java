@@ -74,6 +74,19 @@ class BootTest {
     }
 
     @Test
+    void aCopyThatWaitsForTheOthersSendsNoClientToThem() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            int shard = cluster.shardLedBy("a1");
+            cluster.stop("b1");
+            cluster.crash("a1", "c1");
+            cluster.start("b1");
+            Directory alone = cluster.member("b1").directory();
+            assertThat(TestCluster.await(() -> alone.leader(shard) == null, Boolean::booleanValue))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void aServerMayComeBackAtAnotherAddressWithItsDiskOrWithout() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "a2", "b2")) {
             cluster.crash("a2", "b2");
