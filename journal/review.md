@@ -127,6 +127,13 @@ A second reading of 4665d2f and e32f62f, against `ConfigurationManager` and `spe
 
 The model has only the replacement of one follower. A leader that leaves goes through four members, which is tested but not modelled.
 
+## The systemd unit
+
+It ran in three QEMU guests under software emulation. With four processors each, the JVM crashed in compiled code; with one it did not, so
+the emulator is the suspect. Those crashes showed that the JVM's report went to the private `/tmp`, which each restart erases. By reading, systemd's
+default start limit would also have ended the restarts after five quick failures; starts were too slow there to reach it. Both are mended, and
+`systemd-analyze security` went from 7.7 to 1.5. Netty's native libraries still load. No test in CI boots systemd.
+
 ## Logic that was written twice
 
 | What | Was in | Is in |
