@@ -221,6 +221,7 @@ final class Link {
         final ClientCall<Request, Response> call;
         int quietTicks;
         boolean dropped;
+        String nextLeader = "";
 
         Stream(String address) {
             this.address = address;
@@ -250,6 +251,10 @@ final class Link {
             }
             if (dropped) {
                 return;
+            }
+            if (!response.getNextLeader().isEmpty()) {
+                nextLeader = response.getNextLeader();
+                servers.connectAhead(nextLeader);
             }
             if (response.hasRedirect()) {
                 follow(response.getRedirect());
@@ -314,6 +319,9 @@ final class Link {
             noteCopies(redirect.getLeader(), redirect.getFallbacksList());
             if (redirect.getLeader().isEmpty()) {
                 trouble = "the port's shard has no leader";
+                if (!nextLeader.isEmpty()) {
+                    ask(nextLeader);
+                }
             } else if (ask(redirect.getLeader())) {
                 trouble = "the port's leader, " + redirect.getLeader() + ", has not answered";
             }

@@ -113,6 +113,14 @@ final class Servers {
                 address, key -> builder(key).executor(loop.executor()).build());
     }
 
+    /** Shakes hands with a server that will soon be needed. */
+    void connectAhead(String address) {
+        if (isDiallable(address)) {
+            answered(address);
+            channel(address).getState(true);
+        }
+    }
+
     /** Any thread may build a channel of its own. */
     NettyChannelBuilder builder(String address) {
         HostAndPort server = HostAndPort.fromString(address);

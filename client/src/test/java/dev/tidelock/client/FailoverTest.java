@@ -78,6 +78,17 @@ class FailoverTest extends ClientFixture {
     }
 
     @Test
+    void anAnnouncedLeaderIsDialledWhileTheOldOneStillServes() throws IOException {
+        PortWriter writer = connection.writer("queue/in");
+        try (ServerSocket next = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            next.setSoTimeout(10_000);
+            cluster.announce("127.0.0.1:" + next.getLocalPort());
+            next.accept().close();
+        }
+        assertThat(writer.put(item(1))).isInstanceOf(Outcome.Completed.class);
+    }
+
+    @Test
     void anUnknownPutIsSettledByRepeatingIt() {
         PortWriter writer = connection.writer("queue/in");
         cluster.loseAnswers();

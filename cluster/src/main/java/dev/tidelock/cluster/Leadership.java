@@ -43,4 +43,11 @@ public interface Leadership {
      * @return what withdraws the action
      */
     Runnable onEnd(Runnable action);
+
+    /**
+     * Tells the listener, on any thread, of each server to which a handover is being prepared.
+     *
+     * @return what withdraws the listener
+     */
+    Runnable onSuccessor(Consumer<Server> listener);
 }

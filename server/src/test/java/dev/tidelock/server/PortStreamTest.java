@@ -162,6 +162,14 @@ class PortStreamTest {
     }
 
     @Test
+    void aPlannedHandoverIsAnnounced() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            shard.successor.complete(member.copies(StubMember.SHARD).getLast());
+            assertThat(stream.next().getNextLeader()).isEqualTo("other:7400");
+        }
+    }
+
+    @Test
     void aClientThatComesDuringAnElectionIsToldOfTheWinner() throws Exception {
         StubMember winner = StubMember.start("s2");
         member.follow(null);

@@ -2,6 +2,7 @@ package dev.tidelock.server;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.Server;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 
 /** A shard's leader that records what reaches it, and answers only what a test tells it to. */
 final class StubShard implements Leadership, Engine {
+    final CompletableFuture<Server> successor = new CompletableFuture<>();
     final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
 
     private final ExecutorService thread =
@@ -116,6 +118,12 @@ final class StubShard implements Leadership, Engine {
     @Override
     public Runnable onEnd(Runnable action) {
         CompletableFuture<Void> waiting = end.thenRunAsync(action, thread);
+        return () -> waiting.cancel(false);
+    }
+
+    @Override
+    public Runnable onSuccessor(Consumer<Server> listener) {
+        CompletableFuture<Void> waiting = successor.thenAccept(listener);
         return () -> waiting.cancel(false);
     }
 

@@ -98,6 +98,14 @@ public final class FakeCluster implements AutoCloseable {
         });
     }
 
+    /** Tells every stream of a coming handover. */
+    public synchronized void announce(String nextLeader) {
+        for (FakeStream stream : streams) {
+            stream.answer(Response.newBuilder().setNextLeader(nextLeader).build());
+            stream.flush();
+        }
+    }
+
     public List<String> addresses() {
         return addresses;
     }

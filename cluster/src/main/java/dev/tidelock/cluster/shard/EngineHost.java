@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Limits;
@@ -9,7 +10,9 @@ import dev.tidelock.engine.Turn;
 import dev.tidelock.replication.Appender;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -49,6 +52,7 @@ public final class EngineHost implements Leadership {
     private final Thread thread;
     private final Inbox inbox = new Inbox();
     private final EndActions endActions = new EndActions();
+    private final Set<Consumer<Server>> successorListeners = ConcurrentHashMap.newKeySet();
     private final ReentrantLock turning = new ReentrantLock();
     private int recordFormat;
     private volatile boolean ended;
@@ -229,6 +233,16 @@ public final class EngineHost implements Leadership {
     @Override
     public Runnable onEnd(Runnable action) {
         return endActions.add(action);
+    }
+
+    @Override
+    public Runnable onSuccessor(Consumer<Server> listener) {
+        successorListeners.add(listener);
+        return () -> successorListeners.remove(listener);
+    }
+
+    void announceSuccessor(Server successor) {
+        successorListeners.forEach(listener -> listener.accept(successor));
     }
 
     private void run() {

@@ -60,14 +60,15 @@ final class Handovers {
             if (copy.broken()) {
                 abandon(copy);
             } else if (shard != null && shard.id() != Shard.CATALOG) {
-                returnHome(copy, shard.intended().getFirst());
+                returnHome(catalog, copy, shard.intended().getFirst());
             }
         }
     }
 
-    private void returnHome(Copy copy, String preferred) {
+    private void returnHome(Catalog catalog, Copy copy, String preferred) {
         Return state = returns.computeIfAbsent(copy.shard(), _ -> new Return());
-        if (copy.host() == null || preferred.equals(self) || !state.transfer.isDone()) {
+        EngineHost host = copy.host();
+        if (host == null || preferred.equals(self) || !state.transfer.isDone()) {
             state.due = null;
             return;
         }
@@ -88,6 +89,8 @@ final class Handovers {
                 state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);
                 state.calm = Deadline.after(FLAP_WINDOW);
             }
+            // Its clients shake hands meanwhile, which is half of a cold server's work when it takes over.
+            host.announceSuccessor(catalog.requireServer(preferred).server());
             state.transfer = warmUps.ask(preferred, copy)
                     .thenComposeAsync(_ -> copy.group().transferLeadership(preferred));
         }

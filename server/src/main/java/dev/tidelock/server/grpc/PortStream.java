@@ -133,6 +133,7 @@ final class PortStream extends ServerCall.Listener<Request> {
                     .setRedirect(ports.redirect(route.shard()))
                     .build());
         } else {
+            session.reportSuccessors();
             serve(session, first);
         }
     }

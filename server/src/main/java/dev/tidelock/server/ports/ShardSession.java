@@ -24,6 +24,7 @@ public final class ShardSession {
     private final Executor thread;
     private final Consumer<Response> listener;
     private Runnable stopWatchingTerm = () -> {};
+    private Runnable stopWatchingSuccessors = () -> {};
     private boolean ended;
     private boolean closed;
 
@@ -60,6 +61,12 @@ public final class ShardSession {
                         engine.open(client.connector(), client.port(), client.client(), client.resume(), answers));
     }
 
+    /** Passes on news of a planned handover, which only a session that lasts has a use for. */
+    public void reportSuccessors() {
+        stopWatchingSuccessors = leadership.onSuccessor(successor -> thread.execute(() ->
+                deliver(Response.newBuilder().setNextLeader(successor.address()).build())));
+    }
+
     public void submit(Batch batch) {
         long arrivedNanos = System.nanoTime();
         leadership.submit(batch.bytes(), _ -> {
@@ -90,6 +97,7 @@ public final class ShardSession {
         }
         closed = true;
         stopWatchingTerm.run();
+        stopWatchingSuccessors.run();
         leadership.submit(0, _ -> {
             if (session != null && !answers.hasFailed()) {
                 session.close();
