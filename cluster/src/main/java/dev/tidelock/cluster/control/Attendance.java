@@ -23,6 +23,11 @@ interface Attendance {
     /** Whether a new copy of the shard can start on the server now. */
     boolean canTake(String server, Shard shard);
 
+    /** Whether more servers may be about to join or return, since one just has. */
+    default boolean gathering() {
+        return false;
+    }
+
     default boolean hasMajority(Shard shard) {
         return 2 * shard.copies().stream().filter(this::present).count()
                 > shard.copies().size();

@@ -80,6 +80,9 @@ final class CopyPlacer {
         } else if (!copies.stream().allMatch(attendance::present)) {
             // With a copy missing, a move that can wait would only add risk.
             next = Optional.empty();
+        } else if (attendance.gathering() && copies.size() == Shard.COPIES) {
+            // The first servers of a site that returns would be given all its copies.
+            next = Optional.empty();
         } else {
             next = Optional.of(filled(shard, copies))
                     .filter(grown -> grown.size() > copies.size())
@@ -127,7 +130,7 @@ final class CopyPlacer {
                 && distinct(copies, Server::site) >= Math.min(copies.size(), shard.siteDurable() ? 1 : sites);
         for (int index = copies.size() - 1; index > 0; index--) {
             int position = index;
-            int lighter = shard.id() == Shard.CATALOG ? -1 : held(copies.get(index)) - UNEVEN_BY;
+            int lighter = shard.id() == Shard.CATALOG ? -1 : mostHeldByRelief(copies.get(index));
             // Nearly every shard ends here, which spares a large cluster a search of all its servers for each.
             if (asWideAsPossible && fewestHeld > lighter) {
                 continue;
@@ -143,6 +146,11 @@ final class CopyPlacer {
             }
         }
         return Optional.empty();
+    }
+
+    /** How many copies a server may hold and still take one from {@code holder}. The reserve gives up all that it can. */
+    private int mostHeldByRelief(String holder) {
+        return staffing.inReserve(holder) ? Integer.MAX_VALUE : held(holder) - UNEVEN_BY;
     }
 
     private Optional<Server> best(Shard shard, List<String> beside, Predicate<Server> allowed) {

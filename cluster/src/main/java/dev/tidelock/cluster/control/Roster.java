@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** The catalog leader's knowledge of which servers are there, from their heartbeats. It lets them in, too. */
 final class Roster implements Attendance {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+    private static final Duration GATHERING_PER_SERVER = Duration.ofMillis(10);
 
     /**
      * A heartbeat. The reply is what the sender lacks of the catalog, and is held back for a while if that is nothing.
@@ -163,6 +164,12 @@ final class Roster implements Attendance {
 
     Duration sinceLastJoin() {
         return Duration.ofNanos(System.nanoTime() - lastJoinNanos);
+    }
+
+    @Override
+    public boolean gathering() {
+        int servers = writer.committed().servers().rows().size();
+        return sinceLastJoin().compareTo(GATHERING_PER_SERVER.multipliedBy(servers)) < 0;
     }
 
     @Override

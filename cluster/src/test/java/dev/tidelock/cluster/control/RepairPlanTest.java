@@ -99,6 +99,19 @@ class RepairPlanTest {
     }
 
     @Test
+    void theReserveStandsInForItsMachinesWorkingServerOnlyUntilThatReturns() {
+        enrol(9, 3, 3, 0.5);
+
+        setState(Enrolment.State.AWAY, "s0");
+        settle();
+        assertThat(held()).containsOnlyKeys("s1", "s2", "s3", "s6");
+
+        setState(Enrolment.State.ACTIVE, "s0");
+        settle();
+        assertThat(held()).containsOnlyKeys("s0", "s1", "s2");
+    }
+
+    @Test
     void aLostSiteIsCoveredByTheOthersAndUsedAgainWhenItReturns() {
         enrol(9, 9, 3);
 
