@@ -62,7 +62,7 @@ suspect it. The rest is unexplained.
   so the server is fit again only when free space and its own files together have grown.
 - **A shard that never formed** is forced onto its two present copies, but only if nothing is deployed on it. Two empty logs alone would not
   prove that nothing was committed, since one disk may have been lost.
-- **A lone seed with an empty disk** cannot be told from a new one while all others are down. It listens for 2 s, and `up` names three seeds
-  once there are three servers.
+- **A lone seed with an empty disk** cannot be told from a new one while all others are down. It listened for 2 s, which was not
+  enough: see `catalog.md`.
 
 The fault tests themselves found no lost or doubled item.

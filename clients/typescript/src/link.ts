@@ -116,7 +116,9 @@ export class Link {
   /** Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved. */
   askNext(): void {
     const round = this.#rounds++;
-    if (round % 4 === 3 || !this.#askOneOf(this.#copies, round)) {
+    if (this.#copies.length > 0 && round % 4 !== 3) {
+      this.#askOneOf(this.#copies, round);
+    } else {
       this.#askOneOf(this.#servers.healthiestFirst(), this.#copies.length === 0 ? round : Math.floor(round / 4));
     }
   }

@@ -156,7 +156,9 @@ class Link:
         """Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved."""
         turn = self._rounds
         self._rounds += 1
-        if turn % 4 == 3 or not self._ask_one_of(self._copies, turn):
+        if self._copies and turn % 4 != 3:
+            self._ask_one_of(self._copies, turn)
+        else:
             self._ask_one_of(self._servers.healthiest_first(), turn // 4 if self._copies else turn)
 
     def next_request(self, stream: _Stream) -> wire.Request | None:
