@@ -119,7 +119,7 @@ final class CopyPlacer {
             return Optional.of(copies);
         }
         return IntStream.range(0, copies.size())
-                .mapToObj(index -> replaced(copies, index, home))
+                .mapToObj(fromEnd -> replaced(copies, copies.size() - 1 - fromEnd, home))
                 .filter(next -> spread(next) >= spread(copies))
                 .max(Comparator.comparingLong(this::spread));
     }
@@ -175,12 +175,16 @@ final class CopyPlacer {
         return (!shard.siteDurable() || server.site().equals(shard.site())) && attendance.canTake(server.id(), shard);
     }
 
-    /** The preferred leader first: the home, or else a copy at the shard's site. */
+    /**
+     * The preferred leader first: the home, or else a copy at the shard's site. Otherwise a newcomer is last, so that it
+     * is not handed the lead, and is the one to go when the server that it stands in for returns.
+     */
     private List<String> ordered(Shard shard, List<String> copies) {
         return copies.stream()
                 .sorted(Comparator.<String, Boolean>comparing(id -> !isActive(id))
                         .thenComparing(id -> !id.equals(shard.home()))
-                        .thenComparing(id -> !server(id).site().equals(shard.site())))
+                        .thenComparing(id -> !server(id).site().equals(shard.site()))
+                        .thenComparing(id -> !shard.copies().contains(id)))
                 .toList();
     }
 

@@ -81,6 +81,7 @@ class RepairPlanTest {
     void aThirdOfAThousandServersVanishAndReturnWithoutWakingTheReserve() {
         enrol(1000, 80, 3, 0.307);
         Set<String> working = held().keySet();
+        Catalog before = catalog;
         String[] site = catalog.members().stream()
                 .map(Enrolment::server)
                 .filter(server -> server.site().equals("site0"))
@@ -91,6 +92,10 @@ class RepairPlanTest {
         assertThat(settle()).isEqualTo(80);
         assertThat(held()).doesNotContainKeys(site);
         assertThat(working).containsAll(held().keySet());
+        assertThat(catalog.dataShards())
+                .as("no lead is handed to a new copy")
+                .allMatch(shard ->
+                        before.copies(shard.id()).contains(shard.copies().getFirst()));
 
         setState(Enrolment.State.ACTIVE, site);
         settle();
