@@ -104,6 +104,9 @@ final class Round {
         shares.forEach((piece, needs) -> prepare.addShares(Messages.Share.newBuilder()
                 .addAllRoute(piece.route)
                 .setNeeds(needs.build().toByteString())));
+        // The round lives on until its decision, and the collector would copy all this meanwhile.
+        shares.values().forEach(Messages.Needs.Builder::clear);
+        cargo.clear();
         return prepare.setRound(Wire.round(id)).build();
     }
 
