@@ -127,7 +127,6 @@ final class Assembler {
             writerShard = wiring.needsReasons(chain.from()) ? writerShard : readerShard;
             readerShard = writerShard;
         }
-        readerShard = writerShard;
         String name = unique(wiring.name(chain.from()) + "->" + wiring.name(chain.to()));
         buffers.add(new Buffer(name, chain.capacity(), chain.initial(), writerShard, readerShard));
         addEnd(End.Kind.PUSH, name, chain.from(), writerShard);

@@ -203,6 +203,9 @@ final class RegionCutter {
                 }
             }
         }
+        if (votes.size() > 1) {
+            voteForWholeBuffer(piece, votes);
+        }
         // Writers on one shard share a wire, so a hub costs no more beside its reader, and there it saves a hop.
         int shard =
                 writers.size() > 1 && readers.size() == 1 ? readers.iterator().next() : shards.winner(votes);
