@@ -37,7 +37,7 @@ It stopped at exactly 16,384 puts a second: 1,024 places in the split buffer, ea
 
 What is left is a place's way round: the writer's commit, the link, the reader's commit and the link back, 26 ms or more, so
 39,000 a second at best. Going further means counting waiting takes as places, which must then be revocable when a take
-times out. That was not built.
+times out. That was not built; [keeping the buffer whole](buffer-beside-a-cut.md) was.
 
 ## Forty hops on 41 servers (`corridor`), 10,000 puts a second
 
