@@ -1,5 +1,6 @@
 """Real servers on loopback, which tests may kill and pause."""
 
+import atexit
 import itertools
 import json
 import os
@@ -29,13 +30,15 @@ def wait_until(what: str, condition: Callable[[], object]) -> None:
 
 
 def _free_ports(count: int) -> int:
-    """The first of a row of free ports. They are below those that outgoing connections use, so a restart finds them."""
+    """The first of a row of free ports, found and reserved as the server's `FreeAddresses` does."""
     while True:
         first = random.randrange(10_000, 20_000)
         try:
-            with ExitStack() as stack:
+            with ExitStack() as reserved:
                 for port in range(first, first + count):
-                    stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                    reserved.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+                    socket.create_server(("127.0.0.1", port)).close()
+                atexit.register(reserved.pop_all().close)
             return first
         except OSError:
             continue

@@ -2,6 +2,7 @@ package dev.tidelock.cli.local;
 
 import com.google.common.net.InetAddresses;
 import dev.tidelock.cli.Failure;
+import dev.tidelock.server.FreeAddresses;
 import dev.tidelock.server.ServerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -50,12 +50,7 @@ public record Layout(
     /** The same, on ports that are free just now, and below those that the system gives to outgoing connections. */
     public static Layout onFreePorts(int servers) {
         of(servers, 1).validate();
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 19_000);
-            if (IntStream.rangeClosed(port, port + PORTS_A_SERVER * servers).allMatch(Layout::isFree)) {
-                return of(servers, port);
-            }
-        }
+        return of(servers, FreeAddresses.firstOfRow(PORTS_A_SERVER * servers + 1));
     }
 
     /** Routes traffic through the proxy, with these round trips between sites. */
