@@ -23,6 +23,11 @@ interface Attendance {
     /** Whether a new copy of the shard can start on the server now. */
     boolean canTake(String server, Shard shard);
 
+    /** Whether the shard is known to have had a leader. */
+    default boolean wasLed(Shard shard) {
+        return true;
+    }
+
     /** Whether more servers may be about to join or return, since one just has. */
     default boolean gathering() {
         return false;

@@ -68,7 +68,8 @@ final class RepairPlan {
             Optional<List<String>> target = Optional.empty();
             if (shard.moving() && !arriving(shard, shard.target()).stream().allMatch(placer::isActive)) {
                 target = placer.next(shard).or(() -> Optional.of(shard.copies()));
-            } else if (!shard.moving() && arrivals.size() < MOVES) {
+            } else if (!shard.moving() && arrivals.size() < MOVES && attendance.wasLed(shard)) {
+                // Before a group has formed, a move would start its copies with different members, and it never could.
                 target = placer.next(shard)
                         .filter(next -> arriving(shard, next).stream()
                                 .allMatch(server -> Collections.frequency(arrivals, server) < ARRIVALS_PER_SERVER));

@@ -153,8 +153,9 @@ final class Roster implements Attendance {
     }
 
     /** Whether the shard has had a leader since this term began. */
-    boolean wasLed(Shard shard) {
-        return everLed.contains(shard.id());
+    @Override
+    public boolean wasLed(Shard shard) {
+        return shard.id() == Shard.CATALOG || everLed.contains(shard.id());
     }
 
     private Duration silence(String server) {

@@ -117,6 +117,33 @@ class RepairPlanTest {
     }
 
     @Test
+    void aShardMadeWithTooFewCopiesGrowsOnlyOnceItHasFormed() {
+        enrol(2, 2, 2);
+        edit(edit ->
+                edit.put(new Enrolment(new Server("late", "site2", "late", "", "", "", 0), Enrolment.State.ACTIVE, 0)));
+        Attendance onlyFirstLed = new Attendance() {
+            @Override
+            public boolean present(String server) {
+                return true;
+            }
+
+            @Override
+            public boolean canTake(String server, Shard shard) {
+                return true;
+            }
+
+            @Override
+            public boolean wasLed(Shard shard) {
+                return shard.id() == 1;
+            }
+        };
+
+        edit(edit -> RepairPlan.move(edit, onlyFirstLed));
+
+        assertThat(catalog.dataShards()).extracting(Shard::moving).containsExactly(true, false);
+    }
+
+    @Test
     void aLostSiteIsCoveredByTheOthersAndUsedAgainWhenItReturns() {
         enrol(9, 9, 3);
 
