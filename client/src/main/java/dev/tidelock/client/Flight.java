@@ -10,8 +10,10 @@ import java.util.concurrent.TimeUnit;
  * The rest of the queue stays in the client, where it holds the caller back.
  */
 final class Flight {
-    static final long LEAST_BYTES = 128 << 10;
-    static final long FIRST_BYTES = 512 << 10;
+    /** Answers are also late for reasons that a shorter queue does not cure, and a writer must then still keep up. */
+    static final long LEAST_BYTES = 512 << 10;
+
+    static final long FIRST_BYTES = 1 << 20;
 
     /** An answer is late if it takes this much longer than the session's fastest. */
     static final long QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

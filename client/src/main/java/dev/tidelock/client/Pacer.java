@@ -1,5 +1,7 @@
 package dev.tidelock.client;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Decides how long a session gathers operations before it sends them. A message costs both ends far more than the
  * operations in it, so the gap between messages grows with the session's rate and with the time the cluster takes.
@@ -16,6 +18,7 @@ final class Pacer {
     private int lastCount;
     private double intervalNanos = LONGEST_SAMPLE_NANOS;
     private double latencyNanos;
+    private long advisedGapNanos;
 
     void sent(int count, long nowNanos) {
         double sample = (double) Math.min(nowNanos - sentAtNanos, LONGEST_SAMPLE_NANOS) / count;
@@ -24,7 +27,8 @@ final class Pacer {
         lastCount = count;
     }
 
-    void answered(long waitedNanos) {
+    void answered(long waitedNanos, int advisedGapMillis) {
+        advisedGapNanos = TimeUnit.MILLISECONDS.toNanos(advisedGapMillis);
         latencyNanos += (Math.min(waitedNanos, LONGEST_SAMPLE_NANOS) - latencyNanos) / 8;
     }
 
@@ -35,6 +39,7 @@ final class Pacer {
         }
         double forRate = BUSY_GAP_NANOS * Math.min(1, BUSY_INTERVAL_NANOS / intervalNanos);
         long gap = Math.min(MAX_GAP_NANOS, (long) Math.max(forRate, latencyNanos / 3));
+        gap = Math.max(gap, Math.min(advisedGapNanos, (long) latencyNanos / 2));
         return Math.max(0, sentAtNanos + gap - nowNanos);
     }
 }

@@ -228,7 +228,7 @@ final class Session implements Link.Listener {
     private synchronized void apply(Response response) {
         long nowNanos = System.nanoTime();
         if (puts && response.getCompletedCount() > 0 && window.unsettled() > 0) {
-            pacer.answered(nowNanos - window.slot(window.first()).submittedNanos);
+            pacer.answered(nowNanos - window.slot(window.first()).submittedNanos, response.getRequestGapMs());
         }
         boolean wasFull = window.flight.isFull();
         long flightBytes = window.flight.bytes();

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.shard;
 
+import java.util.function.DoubleSupplier;
+
 /**
  * How long a shard lets inputs gather after a turn that logged something. A record costs three fsyncs and four
  * messages whatever it holds, so a busy shard makes fewer and larger ones, while a quiet one adds no delay.
@@ -18,10 +20,21 @@ final class Pacing {
     static final long MAX_GAP_NANOS = 5_000_000;
     private static final long MAX_GATHERING_NANOS = 20_000_000;
 
+    /** Under full pressure the gap is a whole commit's time, up to this. */
+    static final long PRESSED_GAP_NANOS = 10_000_000;
+
+    private static final long PRESSED_GATHERING_NANOS = 50_000_000;
+
+    private final DoubleSupplier pressureGauge;
+    private double pressure;
     private double load;
     private long loadAtNanos;
     private long commitNanos;
     private long outputAtNanos = Long.MIN_VALUE / 2;
+
+    Pacing(DoubleSupplier pressureGauge) {
+        this.pressureGauge = pressureGauge;
+    }
 
     void received(long nowNanos, int inputs) {
         load = load * Math.exp((loadAtNanos - nowNanos) / WINDOW_NANOS) + inputs;
@@ -30,11 +43,13 @@ final class Pacing {
 
     void logged(long nowNanos) {
         outputAtNanos = nowNanos;
+        pressure = pressureGauge.getAsDouble();
     }
 
     /** How long answers that nobody is blocked on may gather: a bounded share of a wait that is long anyway. */
     long gatheringNanos() {
-        return Math.min(2 * commitNanos, MAX_GATHERING_NANOS);
+        return byPressure(
+                Math.min(2 * commitNanos, MAX_GATHERING_NANOS), Math.min(6 * commitNanos, PRESSED_GATHERING_NANOS));
     }
 
     void committed(long tookNanos) {
@@ -47,8 +62,14 @@ final class Pacing {
         long gap = (long) (busy * BUSY_GAP_NANOS);
         if (uncommittedRecords > 0) {
             // When commits are slow, for distance or for lack of CPU, a longer gap is a small part of the wait.
-            gap = Math.max(gap, Math.min(commitNanos / 3, MAX_GAP_NANOS));
+            gap = Math.max(
+                    gap,
+                    byPressure(Math.min(commitNanos / 3, MAX_GAP_NANOS), Math.min(commitNanos, PRESSED_GAP_NANOS)));
         }
         return outputAtNanos + gap;
+    }
+
+    private long byPressure(long easyNanos, long pressedNanos) {
+        return easyNanos + (long) (pressure * (pressedNanos - easyNanos));
     }
 }

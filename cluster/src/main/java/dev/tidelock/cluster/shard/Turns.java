@@ -7,6 +7,7 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.replication.Appender;
 import dev.tidelock.replication.Group;
+import dev.tidelock.replication.Pressure;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,7 +28,7 @@ final class Turns {
     private final Queue<Appended> committed = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterBatch = new ArrayDeque<>();
     private final Queue<Runnable> afterGathering = new ArrayDeque<>();
-    private final Pacing pacing = new Pacing();
+    private final Pacing pacing = new Pacing(Pressure::now);
     private long gatheredAtNanos = Long.MAX_VALUE;
     private int uncommittedRecords;
     private long uncommittedBytes;

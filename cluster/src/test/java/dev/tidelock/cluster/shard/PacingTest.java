@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class PacingTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private final Pacing pacing = new Pacing();
+    private double pressure;
+    private final Pacing pacing = new Pacing(() -> pressure);
 
     @Test
     void aQuietShardAddsNoDelay() {
@@ -34,6 +35,20 @@ class PacingTest {
 
         assertThat(pacing.nextTurnNanos(1) - now).isEqualTo(Pacing.MAX_GAP_NANOS);
         assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+    }
+
+    @Test
+    void pressureSpacesRecordsAndAnswersFurtherOut() {
+        for (int i = 0; i < 50; i++) {
+            pacing.committed(100 * MILLISECOND);
+        }
+        long easyGathering = pacing.gatheringNanos();
+        pressure = 1;
+        long now = run(0, 10, 1);
+
+        assertThat(pacing.nextTurnNanos(1) - now).isEqualTo(Pacing.PRESSED_GAP_NANOS);
+        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+        assertThat(pacing.gatheringNanos()).isGreaterThan(easyGathering);
     }
 
     /** Takes a hundred turns, and returns the time of the last. */

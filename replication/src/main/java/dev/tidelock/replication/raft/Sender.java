@@ -11,11 +11,13 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
+import dev.tidelock.replication.Pressure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The library's requests on their way out, and their replies on the way back. */
@@ -28,6 +30,10 @@ final class Sender {
     private static final Duration RECORDS_TIMEOUT = Duration.ofSeconds(30);
 
     private final Run run;
+    private final Trailing trailing = new Trailing(
+            System::nanoTime,
+            Pressure::now,
+            nanos -> CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run));
     private final Map<String, SnapshotMeta> offeredSnapshots = new ConcurrentHashMap<>();
 
     Sender(Run run) {
@@ -99,7 +105,10 @@ final class Sender {
             // The library limits requests in flight by number only. It reads this limit again before the next one.
             options.setMaxReplicatorInflightMsgs(
                     Math.clamp(WINDOW_BYTES / append.getSerializedSize(), MIN_IN_FLIGHT, MAX_IN_FLIGHT));
-            return run.wire.call(to, run.wire.recordChannel, request, RECORDS_TIMEOUT);
+            return trailing.send(
+                    to,
+                    append.getSerializedSize(),
+                    () -> run.wire.call(to, run.wire.recordChannel, request, RECORDS_TIMEOUT));
         }
         if (request instanceof InstallSnapshotRequest install) {
             offeredSnapshots.put(to, install.getMeta());

@@ -1,0 +1,34 @@
+package dev.tidelock.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private final Pacer pacer = new Pacer();
+    private final long nowNanos = System.nanoTime();
+
+    @Test
+    void aServersAdviceLengthensTheGapToAtMostHalfOfTheWait() {
+        assertThat(gapMillis(24, 0)).isEqualTo(8);
+        assertThat(gapMillis(24, 15)).isEqualTo(12);
+        assertThat(gapMillis(60, 15)).isEqualTo(15);
+    }
+
+    @Test
+    void aCallerThatWaitsForEachAnswerIsNeverDelayed() {
+        assertThat(gapMillis(60, 15)).isPositive();
+
+        assertThat(pacer.delayNanos(false, nowNanos)).isZero();
+    }
+
+    private long gapMillis(int waitMillis, int advisedMillis) {
+        for (int i = 0; i < 200; i++) {
+            pacer.answered(waitMillis * MILLISECOND, advisedMillis);
+        }
+        pacer.sent(1, nowNanos);
+        return Math.round((double) pacer.delayNanos(true, nowNanos) / MILLISECOND);
+    }
+}
