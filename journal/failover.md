@@ -35,3 +35,47 @@ runs three failovers were timed at 26 to 28 s, one did not come within 30 s, and
 after 30 s. The benchmark then could not tell that it was hitting a follower after a failover of the group's own, which
 may explain the slow failovers but not the slow copy. The cause was not found. At ordinary load it did not come back in
 about 180 rounds of four random faults each, with snapshots in flight; the slowest recovery there took 5.5 s.
+
+## Stalls that clients saw
+
+Longest wait of a put in milliseconds, three runs each, on a 32-core machine with no other work. `benchmarks/failover 2000` had 11 cores,
+and `benchmarks/restarts 5000` ran beside it, with two cores a server and three for the load. Other changes lie between the two commits too.
+
+| Event | 129ea13 | ccd85f8 |
+|---|---|---|
+| A site is deaf | 1,958, 1,966, 3,179 | 1,229, 1,278, 1,376 |
+| A site is mute | 1,106, 1,122, 1,368 | 991, 1,081, 1,114 |
+| SIGSTOP | 950, 987, 1,020 | 791, 823, 844 |
+| kill -9, on two cores | 553, 602, 741 | 848, 930, 1,028 |
+| Handing back to the restarted server | 2,654, 2,834, 2,998 | 320, 377, 522 |
+| All frozen for 2 s and restarted | 10,682, 12,583, 13,304 | 10,289, 11,076, 11,076 |
+
+**The kill got slower, and the cause was not found.** On a shared machine the order was the other way: 315 and 1,036 after, 709 and 1,147 before.
+
+**A deaf leader** still sends, so its followers learn of its resignation only from its pre-vote, which came 100 ms late. They gave way to it for
+200 ms, and then for a second to nobody else, so both could stand at the same instant and split the vote. It now asks at once and is given 50 ms,
+and giving way is remembered for each candidate. A successor leads 90 to 160 ms after the resignation. The aim of 1 s is missed: the
+leader answers pings until it resigns, so its clients only then begin to connect elsewhere.
+
+**A paused leader.** No timeout changed. A copy that has no leader holds a client's `open` until there is one, where it used to send the client
+back to the old leader for another round of 75 ms.
+
+**Handing back.** A profile showed the one client thread of the restarted server, and both compilers, at work for over 3 s: as a follower it had run
+none of that code. TLS was the guess, but the native handshake was 25 ms of that thread's 725. One run each, on a shared machine:
+
+| Attempt | Longest wait |
+|---|---|
+| None (129ea13) | 2,277 and 3,736 |
+| `Drill`: 5 s of made-up puts through the server's own gRPC code and scratch engines (da1728c) | 1,524 |
+| Also `next_leader`, so that clients connect during the drill; setting up connections was about half of what remained (ccd85f8) | 332 and 643 |
+
+Waiting longer before handing back was rejected on paper, since a follower never warms that code. The drill keeps the shard away from home 6 s longer.
+
+**After a power cut** the client thread was saturated for ten seconds. Each client tried any server when its copies refused, so it shook hands
+with many, and then asked again four times a second. Opens are now held for up to a second, and the Java client strays from its copies after 1, 2 and
+4 s, then every 5. On the quiet machine that gained little. On a shared one, at a load average of 17 to 90, it was 8.8 and 14.8 s, against 12.8 and 30.0.
+What remains of 11 s: 2 s frozen, about 2 for the JVM to listen, 2 to 3 to read and replay the logs, and 4 for cold code to work off the backlog.
+
+- A server that got under half a core kept its shard's clients waiting for 35 s. Handshakes that time out and start again are the guess.
+- Reading and replaying about 160 MB of log took 2 s of processor time, and each of a server's three copies may have 128 MiB to replay.
+  More frequent snapshots would bound that, and were not tried.

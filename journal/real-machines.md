@@ -26,7 +26,7 @@ repeats a whole window at a server that is only busy. With the same two cuts 38 
 stragglers. That run had 40 machines rather than 17, so it is not a clean comparison.
 
 **Left.** The first answers come 10 s after the cut, and the last 9 s later. Why the clients take that long was not found.
-1,200 of them shaking hands with cold servers, on one network thread each, is the guess.
+1,200 of them shaking hands with cold servers, on one network thread each, was the guess; `failover.md` has what a profile then showed.
 
 On 3 machines, the last restart also started 12 empty servers by mistake, which joined the cluster. The run drained with no violation.
 
