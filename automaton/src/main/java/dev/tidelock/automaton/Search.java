@@ -107,6 +107,17 @@ final class Search {
         flow.fail(cause, Circuit.NONE);
     }
 
+    /** As {@link #reject(int)}, but keeps the candidates that differ in a decision other than a lossy's. */
+    void rejectWithChoices(int cause) {
+        int blamed = cause;
+        for (int level = 1; level <= depth; level++) {
+            if (flow.circuit.kind[decisions.get(level - 1).atom] != Kind.LOSSY) {
+                blamed = colouring.causes.union(blamed, Causes.decision(level));
+            }
+        }
+        reject(blamed);
+    }
+
     /** Gives up the present candidate alone. */
     void reject() {
         reject(everyDecision());

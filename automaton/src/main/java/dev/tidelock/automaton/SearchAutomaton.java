@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds each step afresh: takes the longest-waiting seed, completes a candidate from it, and has that judged. */
 final class SearchAutomaton implements Automaton {
+    /** Choices multiply, and while a part is out of sight they may all be in vain. */
+    private static final int MAX_DOUBTS = 32;
+
     private final Circuit circuit;
     private final Ends ends;
     private final View view;
@@ -127,6 +130,7 @@ final class SearchAutomaton implements Automaton {
     private boolean searchFrom(int seed, Leniency leniency, Step step) {
         Colouring candidate = search.colouring;
         int objections = 0;
+        int doubts = 0;
         int objector = Circuit.NONE;
         search.reset();
         search.seed(seed);
@@ -146,7 +150,12 @@ final class SearchAutomaton implements Automaton {
             overruled.noteRival(objection);
             objections += objection == objector ? 0 : 1;
             objector = objection;
-            search.reject(candidate.atomCause[objection]);
+            // While something is uncertain the rival may be unable to fire, and another choice may have none.
+            if (circuit.kind[objection] == Kind.LOSSY && doubts++ < MAX_DOUBTS && !judge.allKnown()) {
+                search.rejectWithChoices(candidate.atomCause[objection]);
+            } else {
+                search.reject(candidate.atomCause[objection]);
+            }
         }
         if (overruled == null || objections == 0) {
             search.learnFromFailure(seed);

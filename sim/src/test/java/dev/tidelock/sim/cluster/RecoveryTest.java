@@ -28,6 +28,24 @@ class RecoveryTest {
     }
 
     @Test
+    void aRouterTriesItsOtherOutputWhenALossMightBeNeedless() {
+        // By x, the item might also pass the lossy, if hi has nothing. By out it cannot, whatever hi has.
+        Lockstep cluster = new Lockstep(
+                "(in, hi, out, x) { lossy(in, lo) prioritymerger(hi, lo, m) xrouter(in, m, r) sync(m, out) lossy(r, x) }",
+                "in=0 lo=0 m=0 r=0 x=0 out=0 hi=1");
+        cluster.hostOf("hi").paused = true;
+        cluster.run(1000);
+        Service out = cluster.open("out");
+        out.take();
+        cluster.run(50);
+
+        cluster.open("in").put(Service.item(1));
+        cluster.run(200);
+
+        assertThat(out.taken).containsExactly(Service.item(1));
+    }
+
+    @Test
     void anAbortThatIsAcknowledgedTwiceReleasesItsHoldsOnce() {
         Lockstep cluster =
                 new Lockstep("(in, x, y, z) { lossy(in, m) sync(m, x) sync(m, y) sync(m, z) }", "in=0 m=0 z=0 x=1 y=2");
