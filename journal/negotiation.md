@@ -58,6 +58,8 @@ and make progress there because each failure is a new request that the next atte
 - One budget of portless steps for a whole part let a spinning region starve the part's ports. Now only the region that
   overdraws it rests.
 - A lossy sink without a reader reported that it had never waited, and a router never chose it.
+- With a priority's high input out of sight, the search jumped back past a router's choice and missed an allowed step. It now tries up to 32
+  other choices, so a region with more can still wait for the unseen part.
 
 ## What the independent check found
 
