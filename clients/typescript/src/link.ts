@@ -242,5 +242,7 @@ export class Link {
     this.#streams.delete(stream.address);
     if (stream === this.#current) this.#current = undefined;
     stream.call.cancel();
+    // After a partition, TCP would stay in its back-off for many seconds more.
+    if (stream.quietTicks >= SUSPECT_TICKS) this.#servers.broken(stream.address, stream.channel);
   }
 }

@@ -263,6 +263,9 @@ class Link:
         if not stream.dropped:
             stream.cancel()
             del self._streams[stream.address]
+            if stream.quiet_ticks >= _SUSPECT_TICKS:
+                # After a partition, TCP would stay in its back-off for many seconds more.
+                self._servers.broken(stream.channel)
             self._servers.leave(stream.channel)
             if stream is self._current:
                 self._current = None

@@ -297,6 +297,11 @@ final class Link {
                 current = null;
             }
             call.cancel("the client has moved on", null);
+            if (quietTicks >= SUSPECT_TICKS) {
+                // After a partition, TCP would stay in its back-off for many seconds more, just when the port moves
+                // back.
+                servers.broken(address, channel);
+            }
         }
 
         private void takeOver(Opened opened) {

@@ -54,6 +54,22 @@ class FailoverTest extends ClientFixture {
     }
 
     @Test
+    void aServerThatWasLeftForItsSilenceIsDialledAfreshWhenItLeadsAgain() {
+        PortWriter writer = connection.writer("queue/in");
+        writer.put(item(1));
+        cluster.pause(0);
+        cluster.elect(1);
+        writer.put(item(2));
+        int before = cluster.connectionsAccepted(0);
+
+        cluster.resume(0);
+        cluster.elect(0);
+
+        assertThat(writer.put(item(3))).isInstanceOf(Outcome.Completed.class);
+        assertThat(cluster.connectionsAccepted(0)).isGreaterThan(before);
+    }
+
+    @Test
     void aSilentServerThatStillLeadsIsSentNothingTwice() throws InterruptedException {
         PortWriter writer = connection.writer("wire/in");
         cluster.loseAnswers();

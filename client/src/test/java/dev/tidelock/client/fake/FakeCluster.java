@@ -10,7 +10,9 @@ import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.TraceRequest;
+import io.grpc.Attributes;
 import io.grpc.Server;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -32,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -50,6 +53,7 @@ public final class FakeCluster implements AutoCloseable {
     int leader;
     boolean losingAnswers;
 
+    private final AtomicIntegerArray connectionsAccepted = new AtomicIntegerArray(3);
     private final List<Server> servers = new ArrayList<>();
     private final List<String> addresses = new ArrayList<>();
     private final Set<Integer> paused = new HashSet<>();
@@ -130,6 +134,14 @@ public final class FakeCluster implements AutoCloseable {
         paused.add(server);
     }
 
+    public synchronized void resume(int server) {
+        paused.remove(server);
+    }
+
+    public int connectionsAccepted(int server) {
+        return connectionsAccepted.get(server);
+    }
+
     /** Until the next election, steps fire and nobody hears of them. */
     public synchronized void loseAnswers() {
         losingAnswers = true;
@@ -194,6 +206,13 @@ public final class FakeCluster implements AutoCloseable {
     private Server start(int server) {
         try {
             return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .addTransportFilter(new ServerTransportFilter() {
+                        @Override
+                        public Attributes transportReady(Attributes attributes) {
+                            connectionsAccepted.incrementAndGet(server);
+                            return attributes;
+                        }
+                    })
                     .addService(new PortsGrpc.PortsImplBase() {
                         @Override
                         public StreamObserver<Request> session(StreamObserver<Response> out) {
