@@ -89,6 +89,12 @@ final class Run {
 
     /** Processes that share a start time derive the same run and seed from it. */
     private Setting setting(double rate) {
+        List<String> sites = cluster.status().sites();
+        if (sites.isEmpty()) {
+            throw new TidelockException(
+                    TidelockException.Code.UNREACHABLE,
+                    "the cluster is still forming; `tidelock status` shows when it is ready");
+        }
         SplittableRandom random =
                 options.startAt == null ? new SplittableRandom() : new SplittableRandom(options.startAt.toEpochMilli());
         return new Setting(
@@ -97,7 +103,7 @@ final class Run {
                 rate,
                 options.warmup.toNanos(),
                 options.duration.toNanos(),
-                cluster.status().sites());
+                sites);
     }
 
     private void open(List<Member> members, Results results, Cluster.Status status) throws InterruptedException {

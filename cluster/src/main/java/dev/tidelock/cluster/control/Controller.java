@@ -132,7 +132,8 @@ public final class Controller implements Copy.CatalogDuty {
     public Runnable begin(CatalogMachine machine, Supplier<Group> group, long number) {
         ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofVirtual()
                 .uncaughtExceptionHandler((thread, thrown) -> {
-                    if (!thread.isInterrupted()) {
+                    // A ClusterException says that the lead was lost, and the next leader does the work.
+                    if (!thread.isInterrupted() && !(thrown instanceof ClusterException)) {
                         LOG.error("The catalog's leader failed in its work", thrown);
                     }
                 })
