@@ -57,6 +57,13 @@ generator filled its window anyway; its collector's log showed that (b41c5d7).
 each thread is flat, and is mostly cache misses. What counted was how often the items in flight were copied by a collection. The log
 holds each value once already, so its format was left alone.
 
+The size kept is a share of 2,304 MB for a server with four cores or more, and the heap no longer changes size at every burst, which moved the
+young generation to fresh pages. On Quaymark at 80 (9 servers, 32 cores), p99 was 58 and 60 with those flags and 67 with the old ones.
+With them, seed 2 completed 306 of 340 and seed 3 all of 380, each with two cores idle, so the busiest shard's thread is probably the next limit.
+
+Some of the loop remains on a machine whose memory has never been used. There, 800 offered completed 357 with 2.2 cores in the
+collectors, and one second fell to 213.
+
 Deeper inlining saved a tenth of the engines' time but nearly doubled the compiler's, so it was not kept.
 
 ## Light load
@@ -74,7 +81,7 @@ Time stamps at each thread, taken at 300 puts a second, gave these medians from 
 | The answer reaches the caller | 247 | 3 |
 | In all | 1,822 | 16 |
 
-Waiting takes cost nothing: they are granted ahead. The disk is a fifth, and the rest is code that is still cold, on 16 threads in turn.
+Waiting takes cost nothing: they are granted ahead. The disk is a fifth, and the rest is spread over 16 threads in turn.
 
 | Attempt | Commit | p50 |
 |---|---|---|
@@ -87,5 +94,5 @@ Waiting takes cost nothing: they are granted ahead. The disk is a fifth, and the
 | All four | 92ac3c2 with the flag | 1.54 |
 
 I had expected each hand-over to be worth 60 µs. No gain showed above the noise, and two of the three changes can block a thread that
-must not block, so they were removed (597166b). The flag only brings forward what a longer run gets anyway, at the price of more compiling
-after a failover. Filling log files with zeros first was probed and not built: a small write and fsync took 0.33 ms against 0.36.
+must not block, so they were removed (597166b). The flag was not kept either, since it means more compiling after a failover and its gain is
+in doubt: 90 s of warm-up, which should do the same, left the median at 1.92 (936beae). Filling log files with zeros first was probed and not built: a small write and fsync took 0.33 ms against 0.36.

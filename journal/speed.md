@@ -62,7 +62,7 @@ Readers now say `done` after 256 KiB, and `bench` climbs to its rate during the 
 
 The figures are in `docs/performance.md`. No constant or flag was changed for them.
 
-- **Overload is not cured.** At e32f62f, `handoff` on 12 cores completed 97,000 of 280,000 a second, and then 320,000 of
+- **Overload was not yet cured** (`handoff.md` has the cure). At e32f62f, `handoff` on 12 cores completed 97,000 of 280,000 a second, and then 320,000 of
   340,000, with the host idle both times. The ramp and the earlier `done` moved the collapse past 220,000 but did not remove it.
 - **`handoff-cut` at 22,000** is on the edge. It held with a p99 of 33 ms at a9b43af, and had one of 459 ms at 1ed8ffb.
 - **The host matters as much as the rate.** Quaymark's p99 was 108 ms at 80,000 and 95 ms at 100,000 in the next run, with the
