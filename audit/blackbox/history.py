@@ -26,9 +26,8 @@ class History:
         """Completed operations, in order of port, client and seq."""
         return [operation for operation in self.operations if operation.step and operation.port in ports]
 
-    def is_troubled(self, operation: Operation) -> bool:
-        return any(exchange.server in fault.victims and fault.overlaps(exchange.sent, exchange.ended)
-                   for fault in self._faults for exchange in operation.exchanges)
+    def is_well(self, server: str, start: float, end: float) -> bool:
+        return not any(server in fault.victims and fault.overlaps(start, end) for fault in self._faults)
 
     def moment(self, instant: float) -> str:
         for fault in reversed(self._faults):

@@ -125,29 +125,31 @@ def loses_only_when_full(source: str, sink: str, capacity: int) -> Meaning:
 
 
 def loses_only_unread(source: str, sink: str) -> Meaning:
-    """One writer and one reader. A take counts as waiting while a request for it is open at a server that is well."""
+    """One writer and one reader. Any waiting take forbids a loss, even if an earlier one is stuck on its way."""
     def check(history: History) -> None:
         takes = [each for each in history.operations if each.port == sink]
         for put in history.at(source):
             if len(history.steps[put.step]) > 1:
                 continue
             for take in takes:
-                if take.answered < put.sent:
-                    continue
-                # A take that may not be waiting holds up its successors too.
-                if take.sent > put.sent - ARRIVAL_S or len(take.exchanges) > 1 or history.is_troubled(take):
-                    break
-                if put.answered < take.answered and _outlasts(history, take, put):
+                if is_asked_for(history, take, put) and _outlasts(history, take, put):
                     history.report("never-partial", f"{put} was lost while {take} waited, "
                                                     f"{history.moment(put.answered)}")
                     break
     return check
 
 
+def is_asked_for(history: History, take: Operation, put: Operation) -> bool:
+    """Whether a request for the take was open at a server that was well, from long before the put to its answer."""
+    return put.answered < take.answered and any(
+        each.sent <= put.sent - ARRIVAL_S and put.answered < each.ended
+        and history.is_well(each.server, each.sent, put.answered) for each in take.exchanges)
+
+
 def _outlasts(history: History, take: Operation, put: Operation) -> bool:
     if take.step:
         return any(each.is_put and each.seq > put.seq for each in history.steps[take.step])
-    return bool(put.answered < take.sent + take.exchanges[0].request["timeoutMs"] / 1000)
+    return all(put.answered < each.sent + each.request["timeoutMs"] / 1000 for each in take.exchanges)
 
 
 def prefers_buffer(high: str, low: str, sink: str, capacity: int) -> Meaning:

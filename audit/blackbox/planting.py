@@ -5,7 +5,9 @@ from dataclasses import replace
 from random import Random
 
 from .cases import CASES
+from .history import History
 from .judge import judge
+from .meanings import is_asked_for
 from .record import Operation, Record, operations_of
 
 
@@ -36,6 +38,12 @@ ERRORS: list[Callable[[Operation, Operation], None]] = [_vanish, _double, _swap,
 _FORGIVING = ("variable", "newest", "overflow", "turns")
 
 
+def _must_flow(history: History, take: Operation) -> bool:
+    """Whether a later take surely waited too. Just after a start none has, and `lossy` may then rightly lose."""
+    put = next(each for each in history.steps[take.step] if each.is_put)
+    return any(is_asked_for(history, later, put) for later in history.at(take.port) if later.seq > take.seq)
+
+
 def plant_errors(record: Record, random: Random) -> Iterator[tuple[str, bool]]:
     """Names each planted error, and says whether it was caught."""
     for case in CASES:
@@ -44,8 +52,11 @@ def plant_errors(record: Record, random: Random) -> Iterator[tuple[str, bool]]:
         exchanges = [each for each in record.exchanges if each.request["port"].startswith(f"{case.name}/")]
         error = random.choice(ERRORS)
         copy = Record([replace(each) for each in exchanges], record.faults)
-        takes = [each for each in operations_of(copy) if each.step and not each.is_put]
+        history = History(case.name, operations_of(copy), copy.faults)
+        takes = [each for each in history.operations if each.step and not each.is_put]
         take = takes[random.randrange(1, len(takes) // 4)]
+        if error is _vanish and case.name.startswith("lossy"):
+            take = next(each for each in takes if each.seq >= take.seq and _must_flow(history, each))
         # Far apart, since neighbours whose puts overlapped may rightly change places.
         error(take, takes[-1])
         yield f"{error.__name__[1:]} at {take}", bool(judge(copy, operations_of(copy), [case]))

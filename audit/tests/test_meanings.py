@@ -4,7 +4,7 @@ import unittest
 
 from blackbox.cases import CASES
 from blackbox.judge import judge
-from blackbox.record import Exchange, Record, operations_of
+from blackbox.record import Exchange, Fault, Record, operations_of
 
 # Steps happen one after another, parted by `;`. `in>1` puts item 1, and `out<1` takes it.
 RIGHT_THEN_WRONG = {
@@ -71,3 +71,14 @@ class MeaningsTest(unittest.TestCase):
         self.assertEqual(broken_rules("lossy-cut", record), set())
         take.sent = -0.5
         self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})
+
+    def test_a_later_take_forbids_a_loss_unless_its_own_server_is_failing(self) -> None:
+        record = record_of("lossy-cut", "in>1")
+        for seq, server in (1, "s2"), (2, "s3"):
+            request = {"port": "lossy-cut/out", "client": "c", "seq": seq, "timeoutMs": 3000}
+            refusal = {"outcome": "refused", "reason": "timeout"}
+            record.exchanges.append(Exchange("take", request, server, -0.5, 5, 409, refusal))
+        record.faults.append(Fault("pause", ["s2"], -1, 0, 0.5, 0))
+        self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})
+        record.faults[0].victims.append("s3")
+        self.assertEqual(broken_rules("lossy-cut", record), set())
