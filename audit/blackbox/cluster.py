@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import signal
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -107,6 +108,17 @@ class Cluster:
 
     async def status(self) -> dict[str, Any]:
         return (await self.endpoints[0].call("status", {})).fields
+
+    async def counts(self, names: list[str]) -> Counter[tuple[int, str]]:
+        """Counters from `/metrics`, by process id, since they start again with each process."""
+        counts: Counter[tuple[int, str]] = Counter()
+        servers = self.servers()
+        for endpoint in self.endpoints:
+            lines = (await endpoint.send("GET /metrics")).body.decode().splitlines()
+            numbers = {name: number for name, _, number in (line.rpartition(" ") for line in lines)}
+            for name in names:
+                counts[servers[endpoint.name]["pid"], name] = int(float(numbers.get(f"tidelock_{name}_total", 0)))
+        return counts
 
     async def await_health(self, patience_s: float = 120) -> None:
         deadline = now() + patience_s

@@ -13,7 +13,9 @@ from .wire import now
 
 KINDS = ["kill", "kill-all", "pause", "cut-server", "cut-site", "mute-server", "deafen-server", "mute-site",
          "deafen-site", "empty-disk", "old-disk", "kill-three", "pause-three", "split-all", "empty-disk-all",
-         "old-disk-all", "terminate", "redeploy"]
+         "old-disk-all", "terminate", "redeploy", "strand-three"]
+# They show whether a fault met early votes. They are no evidence for a promise, and include the background load's.
+COUNTERS = ["early_votes", "recalls", "recalled_shares"]
 
 
 async def inject_faults(cluster: Cluster, record: Record, random: Random, kinds: list[str], seconds: float) -> None:
@@ -23,7 +25,8 @@ async def inject_faults(cluster: Cluster, record: Record, random: Random, kinds:
         if len(record.faults) % len(kinds) == 0:
             kinds = random.sample(kinds, len(kinds))
         kind = kinds[len(record.faults) % len(kinds)]
-        cluster.shunned = victims = _victims(cluster, kind, random)
+        cluster.shunned = victims = await _victims(cluster, kind, random)
+        before = await cluster.counts(COUNTERS)
         await asyncio.sleep(random.uniform(1, 2))
         fault = Fault(kind, victims, now(), float("inf"), float("inf"), os.getloadavg()[0])
         record.faults.append(fault)
@@ -32,22 +35,35 @@ async def inject_faults(cluster: Cluster, record: Record, random: Random, kinds:
         await cluster.await_health()
         fault.recovered = now()
         cluster.shunned = []
+        counts = (await cluster.counts(COUNTERS) - before).items()
+        met = ", ".join(f"{sum(count for (_, name), count in counts if name == each)} {each}" for each in COUNTERS)
         print(f"  {kind} {','.join(victims)}: {fault.lifted - fault.began:.1f} s, "
-              f"healthy {fault.recovered - fault.lifted:.1f} s later", flush=True)
+              f"healthy {fault.recovered - fault.lifted:.1f} s later; {met}", flush=True)
         # Long enough for leaders to start going home, so that the next fault may meet a handover.
         await asyncio.sleep(random.uniform(0, 3))
 
 
-def _victims(cluster: Cluster, kind: str, random: Random) -> list[str]:
+async def _victims(cluster: Cluster, kind: str, random: Random) -> list[str]:
     servers = cluster.servers()
     chosen = random.choice(sorted(servers))
     if kind == "redeploy":
         return []
+    if kind == "strand-three":
+        return await _leader_and_followers(cluster, random)
     if kind.endswith(("-all", "-three")):
         return random.sample(sorted(servers), len(servers) if kind.endswith("-all") else 3)
     if kind.endswith("-site"):
         return [name for name in servers if servers[name]["site"] == servers[chosen]["site"]]
     return [chosen]
+
+
+async def _leader_and_followers(cluster: Cluster, random: Random) -> list[str]:
+    """Those of a fragment that can go on negotiating with a fragment whose server is none of them."""
+    names = {case.name for case in CASES}
+    connectors = [each["fragments"] for each in (await cluster.status())["connectors"] if each["name"] in names]
+    fragment = random.choice([each for fragments in connectors for each in fragments
+                              if any(other["server"] not in each["copies"] for other in fragments)])
+    return [fragment["server"], *(name for name in fragment["copies"] if name != fragment["server"])]
 
 
 async def _suffer(cluster: Cluster, kind: str, victims: list[str], random: Random) -> None:
@@ -61,10 +77,10 @@ async def _suffer(cluster: Cluster, kind: str, victims: list[str], random: Rando
     elif kind == "redeploy":
         await _move_connectors(cluster, random)
     elif kind == "split-all":
-        for sides in ("a", "b,c"), ("b", "c"):
-            await cluster.must("fault", "partition", *sides, "--dir", str(cluster.data))
-        await asyncio.sleep(hold_s)
-        await cluster.must("fault", "heal", "--dir", str(cluster.data))
+        await _hold_apart(cluster, hold_s, ["a", "b,c"], ["b", "c"])
+    elif kind == "strand-three":
+        # The leader still reaches clients and deciders, so it answers steps that its own log will never have.
+        await _hold_apart(cluster, hold_s, [victims[0], ",".join(victims[1:])])
     elif kind.endswith(("-server", "-site")):
         await _partition(cluster, kind, victims, hold_s)
     else:
@@ -86,7 +102,12 @@ async def _partition(cluster: Cluster, kind: str, victims: list[str], hold_s: fl
     if kind.startswith("deafen"):
         sides.reverse()
     one_way = [] if kind.startswith("cut") else ["--one-way"]
-    await cluster.must("fault", "partition", *sides, *one_way, "--dir", str(cluster.data))
+    await _hold_apart(cluster, hold_s, sides + one_way)
+
+
+async def _hold_apart(cluster: Cluster, hold_s: float, *partitions: list[str]) -> None:
+    for arguments in partitions:
+        await cluster.must("fault", "partition", *arguments, "--dir", str(cluster.data))
     await asyncio.sleep(hold_s)
     await cluster.must("fault", "heal", "--dir", str(cluster.data))
 
