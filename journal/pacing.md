@@ -15,7 +15,7 @@ After a turn that logged something, the next waits for the larger of:
 The second term costs a lone closed-loop client nothing, since it has no record outstanding when it sends. It also grows by itself when
 the machine is short of CPU. Commits are never paced: answers leave at once. During a gap, inputs do not wake the thread.
 
-The constants come from the costs above, not from a search, and no other rule has been measured against this one. With it, at bde1911,
+The constants come from the costs above, not from a search. [Pressure](pressure.md) has the rules that were later measured against this one. With it, at bde1911,
 Quaymark at 2,000 puts/s on 9 servers at three sites had p50 18 ms and p99 79 ms, on a machine at load 60.
 
 ## Frames
