@@ -92,6 +92,39 @@ Finding 8 was a late first vote (`negotiation.md`), and 9 the patience of up to 
 
 Each had 18 faults. The longest waits all follow a server or site that can send but not hear.
 
+## The third check, after early votes
+
+This time the engine's early-vote code was read too, for a way to lose, double or half-apply an item across a failover. None was found.
+
+**The missed plant.** Its record was not kept, so the item of every take at both `lossy` connectors was made to vanish in turn, in the
+two records from d9c3a4f. The checker missed 1,090 of 3,333. It stopped at the first take that was repeated or at a failing server,
+though the promise counts any later take. Since c4d75e6 it misses 365. For those no take had been open for 1 s at a server that was well,
+nearly always at the start or around a fault of all servers, so the loss cannot be shown wrong. An item now vanishes only where it can.
+The new rule also reports 80 losses in a record from the first check, which is finding 3.
+
+**Early votes.** Every fault met them, but few left a share that only the decider had saved: 5 in all of seed 4107. `strand-three`
+(2ed44d2) cuts a leader off from its followers alone, and leaves up to 73 at a time. The counts include the background load's.
+
+| Commit | Seed | Faults | Requests | Shares recalled | Longest wait | Exit |
+|---|---|---|---|---|---|---|
+| 7d5acd3 | 4101 | 18, with the earlier checker | 382,253 | Not counted throughout | 1.06 s, a server that hears nothing | 0 |
+| 7d5acd3 | 4102 | 10 strandings | 282,685 | 177 | Not judged | 0 |
+| 7d5acd3 | 4105 | 6 strandings | 192,617 | 236 | Not judged | 0 |
+| 1d648f3 | 4107 | All 19 | 440,426 | 5 | 0.85 s, a site that hears nothing | 0 |
+| 1d648f3 | 4108 | 9 strandings | 240,295 | 167 | Not judged | 0 |
+
+Each record's 30 planted errors were caught. Seed 4105 was meant for a broken engine, but the patch had not applied. Two others were:
+
+| Bug put into 7d5acd3 | Seed | Faults | Requests | Exit |
+|---|---|---|---|---|
+| Recalled shares are dropped | 4103 | 1 stranding | 68,018 | 1: a lost item and a partial step |
+| `refuse-while-recalling.patch` | 4106 | 5 strandings | 172,248 | 0: **missed** |
+
+The second needs a timeout to pass at a port with a lost share while its recall is under way, so it is left to the simulator.
+
+The audit does not judge gRPC. So `bench` ran `demo.yaml` at 10,000 puts a second for 100 s through 11 strandings of 2 s (2ed44d2,
+seed 4104). 403 shares were recalled, the longest wait was 2.7 s, and neither `bench` nor `verify` found a violation.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on
