@@ -98,9 +98,18 @@ The same 78 servers with one shard a machine, at 12,000, quiet, at 8d785f4.
 
 | Flags | Start | In reserve | Working server | p99 |
 |---|---|---|---|---|
-| C1, serial (kept) | 1.9 s | 142 MB | 2.3 cores, 244 MB | 26 |
+| C1, serial | 1.9 s | 142 MB | 2.3 cores, 244 MB | 26 |
 | C2, serial | 3.0 s | 151 MB | 1.8 cores, 439 MB | 25 |
 | C2, G1 | 2.9 s | 168 MB | 1.8 cores, 306 MB | 19 |
 
 C2 saves a fifth of the working server's processor, but every server pays for it at the start and in memory, and the launcher cannot know which will
-work. Where that fifth matters, `TIDELOCK_JAVA_OPTS=-XX:TieredStopAtLevel=4` gives it.
+work. So C1 was kept at first. A thousand servers on real two-core machines, at 60,000, reversed that:
+
+| Flags | Machines | Healthy after | p99 of the first run | Idle in reserve |
+|---|---|---|---|---|
+| C1, serial (e2626b8) | 37 | 123 s | 129 | 130 MB, 0.15%, before any deploy |
+| C2, serial | 37 | | 103 | 145 MB while still starting |
+| C2, G1 (50c45e6, kept) | 40 | 144 s | 133, and 71 in a second run | 169 to 175 MB, 0.5%, after the load |
+
+Only the last had a second run without faults, so the comparison is not a clean one. G1 was chosen because the serial collector stops a working server
+for each full collection. Holding the rate was a requirement and 150 MB an aim. Under `up` every server has a shard, so there C1 and the serial collector stay.

@@ -1,6 +1,6 @@
 # What separate machines showed
 
-The figures, commands and hardware are in `docs/real-machines.md`. The machines were virtual machines whose traffic goes through
+Today's figures, commands and hardware are in `docs/real-machines.md`; [pressure](pressure.md) has how they were reached. The machines were virtual machines whose traffic goes through
 tunnels on their own cores. Requests for 89, 86 and 44 machines got none, and growing a small cluster stopped at 40 servers.
 
 | Runs | Commit |
@@ -49,3 +49,18 @@ tuning was tried here, and no rate was found that 40 machines could not complete
 
 **Handing back costs more than failing.** On 17 machines at 5,000, puts waited up to 1.9 s when two machines lost power, and over
 3.2 s when their shards went back to the restarted servers.
+
+Release 0.1.0's figures, each from one run of 20 s: 17 machines held 5,000 (p99 94), and had p99s of 132, 170 and 243 at 20,000, 30,000 and 60,000.
+40 machines held 15,000 (79), and had 243 and 293 at 60,000 and 120,000. Over 395 s at 60,000 they had 109, with waits of 647 ms for a kill and 1,155 for a pause.
+
+## A stall that only a real partition shows
+
+A site of 1,000 servers was cut off for 30 s at e2626b8. Its shards were handed back 6 s after the heal, and a third of the load then stopped for 10 s.
+The clients had kept their connections to that site, with unacknowledged bytes in them, and TCP's next attempt was 20 s away. The 10 s were the
+client's own limit for a silent stream. The local proxy holds bytes instead of dropping them, so no test had met this.
+
+Keepalives would have found the dead connection too, at the price of pings on every idle one. A client now forgets the connection when it leaves a
+stream for its silence (c93abe6). In the next such run the shards went back with no pause in the rate, though a backlog hid the single waits.
+
+In that run 9% of the load also waited out the whole cut. A machine had been killed 30 s earlier, so three shards had lost two copies, as the limits say.
+The next run left 76 s between the faults, and two shards still waited. The catalog had changed leader in between, which probably restarted the minute before a repair.
