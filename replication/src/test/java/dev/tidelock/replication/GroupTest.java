@@ -55,15 +55,7 @@ class GroupTest extends ClusterTest {
 
     @Test
     void anIdleGroupKeepsItsLeaderAndStillNoticesAWipedFollower() throws IOException {
-        cluster.start("a", "b", "c");
-        cluster.commit(10);
-        cluster.assertAllAgree();
-        Server leader = cluster.leader();
-        long term = leader.ledger().leadingTerm();
-        Await.throughout(
-                Duration.ofSeconds(2),
-                () -> assertThat(leader.ledger().leadingTerm()).isEqualTo(term));
-        eventually(() -> assertThat(leader.group().status().copies()).allMatch(Copy::caughtUp));
+        Server leader = leaderThatLastsThroughARest(Duration.ofSeconds(2));
         String follower = cluster.others(leader.id()).getFirst();
         cluster.kill(follower);
         cluster.wipe(follower);
@@ -73,15 +65,7 @@ class GroupTest extends ClusterTest {
 
     @Test
     void aGroupThatHasRestedLongEnoughToDozeKeepsItsLeaderAndStillReplacesASilentOne() throws IOException {
-        cluster.start("a", "b", "c");
-        cluster.commit(10);
-        cluster.assertAllAgree();
-        Server leader = cluster.leader();
-        long term = leader.ledger().leadingTerm();
-        Await.throughout(
-                Duration.ofSeconds(13),
-                () -> assertThat(leader.ledger().leadingTerm()).isEqualTo(term));
-        eventually(() -> assertThat(leader.group().status().copies()).allMatch(Copy::caughtUp));
+        Server leader = leaderThatLastsThroughARest(Duration.ofSeconds(13));
 
         cluster.mute(leader.id());
         eventually(() -> assertThat(cluster.leader().id()).isNotEqualTo(leader.id()));
@@ -268,5 +252,16 @@ class GroupTest extends ClusterTest {
         assertThat(replication.storedGroups()).containsExactly(TestCluster.GROUP);
         replication.destroyGroup(TestCluster.GROUP);
         assertThat(replication.storedGroups()).isEmpty();
+    }
+
+    private Server leaderThatLastsThroughARest(Duration rest) throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.commit(10);
+        cluster.assertAllAgree();
+        Server leader = cluster.leader();
+        long term = leader.ledger().leadingTerm();
+        Await.throughout(rest, () -> assertThat(leader.ledger().leadingTerm()).isEqualTo(term));
+        eventually(() -> assertThat(leader.group().status().copies()).allMatch(Copy::caughtUp));
+        return leader;
     }
 }
