@@ -109,10 +109,17 @@ final class Applier extends StateMachineAdapter {
     }
 
     private void lead(long term) {
-        LOG.info("Leading {} in term {}", run.groupId, term);
+        long leaderlessMillis = run.elections.leaderlessMillis();
+        long beganNanos = System.nanoTime();
         leadership = new Leadership(term, run.node, run.options.maxOutstandingBytes());
         run.elections.becameLeader();
         machine.becameLeader(term);
+        LOG.info(
+                "Leading {} in term {}, after {} ms without a leader and {} ms to take over",
+                run.groupId,
+                term,
+                leaderlessMillis,
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
     }
 
     @Override

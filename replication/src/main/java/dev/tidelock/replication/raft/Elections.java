@@ -4,6 +4,7 @@ import dev.tidelock.replication.Stalls;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class Elections {
     private long votedUntilNanos = heardNanos;
     private final Map<String, Long> gaveWayAtNanos = new HashMap<>();
     private String lastLeader = "";
+    private @Nullable String untoldLoss;
     private long candidacyTerm;
     private long candidacyEndsNanos;
     private int candidacyTimeouts = 1;
@@ -80,11 +82,25 @@ final class Elections {
         return known;
     }
 
-    synchronized void lost(String serverId) {
+    /** The reason completes a sentence that begins with the server's name. */
+    synchronized void lost(String serverId, String reason) {
         if (serverId.equals(leader) && !serverId.equals(self)) {
             leader = null;
+            untoldLoss = serverId + " " + reason;
             wake.run();
         }
+    }
+
+    /** Why this copy has given up its leader, once for each time that it does. */
+    synchronized @Nullable String takeLoss() {
+        String loss = untoldLoss;
+        untoldLoss = null;
+        return loss;
+    }
+
+    /** How long ago a leader was last heard; or this copy started, if none was. */
+    synchronized long leaderlessMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
     }
 
     synchronized void becameLeader() {
@@ -146,6 +162,9 @@ final class Elections {
         long leftNanos = heardNanos + patienceNanos() - now;
         if (leader != null && leftNanos > 0) {
             return leftNanos;
+        }
+        if (leader != null) {
+            lost(leader, "has been silent for " + leaderlessMillis() + " ms");
         }
         leader = null;
         return campaignNanos - now;

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import dev.tidelock.replication.StallLog;
 import dev.tidelock.replication.storage.Entry;
 import dev.tidelock.replication.storage.Log;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents an open {@link Log} to the library. */
 final class LogAdapter implements LogStorage {
+    private static final StallLog STALLS = new StallLog("A write to the disk");
+
     private final Log log;
     private final List<Entry> memberships;
     private final Health health;
@@ -87,6 +90,7 @@ final class LogAdapter implements LogStorage {
         writing = true;
         boolean saved = health.attempt(
                 () -> log.append(entries.stream().map(LogAdapter::fromLibrary).toList()));
+        STALLS.note(stalledNanos());
         writing = false;
         return saved ? entries.size() : 0;
     }

@@ -143,7 +143,7 @@ final class RaftGroup implements Group {
         Run run = keeper.run();
         if (run != null && serverId.equals(run.elections.leader())) {
             // Behind the leader's last messages, which would otherwise bring it back to life.
-            wire.lane(serverId).execute(() -> run.elections.lost(serverId));
+            wire.lane(serverId).execute(() -> run.elections.lost(serverId, "has lost its connection"));
         }
     }
 

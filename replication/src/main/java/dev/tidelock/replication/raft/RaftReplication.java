@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.ReplicationOptions;
+import dev.tidelock.replication.StallLog;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.Transport;
 import dev.tidelock.replication.storage.Disk;
@@ -40,12 +41,14 @@ public final class RaftReplication implements Replication {
     private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
     private final ScheduledExecutorService pulses =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-pulse", true));
+    private final StallLog stallLog = new StallLog("This server");
     private int groupsStarted;
     private boolean closed;
 
     // Owned by the thread of the pulses.
     private long pulsedNanos;
     private long pulseNumber;
+    private long collectedMillis;
 
     public RaftReplication(Transport transport, Path directory, ReplicationOptions options) throws IOException {
         this.transport = transport;
@@ -62,6 +65,7 @@ public final class RaftReplication implements Replication {
 
     @SuppressWarnings("FutureReturnValueIgnored") // Pulses go on until the executor is shut down.
     private void startPulses() {
+        collectedMillis = StallLog.collectingMillis();
         pulsedNanos = System.nanoTime();
         long intervalNanos = options.electionTimeout().toNanos() / JRaftSetup.HEARTBEATS_PER_TIMEOUT;
         pulses.scheduleWithFixedDelay(() -> pulse(intervalNanos), 0, intervalNanos, TimeUnit.NANOSECONDS);
@@ -69,7 +73,11 @@ public final class RaftReplication implements Replication {
 
     private void pulse(long intervalNanos) {
         long now = System.nanoTime();
-        transport.stalls().note(now - pulsedNanos - intervalNanos);
+        long lateNanos = now - pulsedNanos - intervalNanos;
+        long collected = StallLog.collectingMillis();
+        transport.stalls().note(lateNanos);
+        stallLog.note(lateNanos, collected - collectedMillis);
+        collectedMillis = collected;
         pulsedNanos = now;
         long number = pulseNumber++;
         groups.values().forEach(group -> group.pulse(number));

@@ -133,6 +133,10 @@ final class Run {
         }
         lastChanceGiven = false;
         long waitNanos = elections.nanosUntilCampaign();
+        String loss = elections.takeLoss();
+        if (loss != null) {
+            LOG.info("Looking for a new leader of {}: {}", groupId, loss);
+        }
         if (waitNanos > 0) {
             return waitNanos;
         }

@@ -1,5 +1,6 @@
 package dev.tidelock.replication.transport;
 
+import dev.tidelock.replication.StallLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
@@ -14,6 +15,8 @@ final class AcceptedConnection extends Connection {
 
     /** A server that has lost power and come back at another address leaves its old connection open but silent. */
     private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final StallLog STALLS = new StallLog("The thread that carries heartbeats");
 
     private final FrameReader reader = new FrameReader();
     private @Nullable Peer peer;
@@ -53,6 +56,7 @@ final class AcceptedConnection extends Connection {
     }
 
     private void sendReceipt(ChannelHandlerContext context) {
+        STALLS.note(System.nanoTime() - heardNanos - TimeUnit.MILLISECONDS.toNanos(RECEIPT_DELAY_MILLIS));
         receiptDue = false;
         context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
     }

@@ -19,13 +19,15 @@ class ElectionsTest {
     @Test
     void onlyLosingTheLeaderStartsACampaignEarly() {
         Elections b = following("b", "a");
-        b.lost("c");
+        b.lost("c", "is gone");
         assertThat(b.wantsLeader()).isFalse();
         assertThat(b.nanosUntilCampaign()).isPositive();
-        b.lost("a");
+        b.lost("a", "is gone");
         assertThat(b.wantsLeader()).isTrue();
         assertThat(b.nanosUntilCampaign()).isNotPositive();
         assertThat(b.stillLeads("a", false)).isFalse();
+        assertThat(b.takeLoss()).isEqualTo("a is gone");
+        assertThat(b.takeLoss()).isNull();
     }
 
     @Test
@@ -43,7 +45,7 @@ class ElectionsTest {
         Elections a = following("a", "c");
         Elections b = following("b", "c");
         for (Elections follower : List.of(a, b)) {
-            follower.lost("c");
+            follower.lost("c", "is gone");
             follower.grantedPreVote("c");
             assertThat(follower.nanosUntilCampaign())
                     .isLessThanOrEqualTo(Duration.ofMinutes(6).toNanos());
@@ -58,8 +60,8 @@ class ElectionsTest {
     void ofTwoThatGrantEachOtherAPreVoteExactlyOneGoesOn() {
         Elections b = following("b", "a");
         Elections c = following("c", "a");
-        b.lost("a");
-        c.lost("a");
+        b.lost("a", "is gone");
+        c.lost("a", "is gone");
         b.grantedPreVote("c");
         c.grantedPreVote("b");
         assertThat(b.givesWay()).isFalse();
