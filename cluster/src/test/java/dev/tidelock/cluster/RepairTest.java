@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.rpc.Waiting;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +40,32 @@ class RepairTest {
             cluster.awaitWhole();
             traffic.awaitProgress();
         }
+    }
+
+    @Test
+    void electionsOfTheCatalogDoNotRestartTheWaitForAReplacement() {
+        try (TestCluster cluster = TestCluster.start(directory, Duration.ofSeconds(8), "a1", "b1", "c1", "a2")) {
+            cluster.crash("a2");
+            // No term lasts as long as the wait.
+            for (int term = 1; !isAwayAfter(cluster, "a2", Duration.ofSeconds(6)); term++) {
+                assertThat(term).as("terms without a replacement").isLessThan(5);
+                String leader = TestCluster.await(
+                                () -> Optional.ofNullable(
+                                        cluster.status().catalog().leader()),
+                                Optional::isPresent)
+                        .orElseThrow();
+                cluster.stop(leader);
+                cluster.start(leader);
+            }
+            assertThat(cluster.awaitWhole().shards())
+                    .noneMatch(shard -> shard.copies().contains("a2"));
+        }
+    }
+
+    private static boolean isAwayAfter(TestCluster cluster, String server, Duration wait) {
+        Waiting.sleep(wait);
+        return cluster.status().servers().stream()
+                .anyMatch(each -> each.id().equals(server) && each.state().equals("away"));
     }
 
     @Test

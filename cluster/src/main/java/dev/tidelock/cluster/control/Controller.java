@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The work of the catalog's leader, while this server is that. All that it has begun is in the catalog, so it keeps
- * nothing from one term to the next.
+ * nothing but {@link Absences} from one term to the next.
  */
 public final class Controller implements Copy.CatalogDuty {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
@@ -66,6 +66,7 @@ public final class Controller implements Copy.CatalogDuty {
     private final CatalogView view;
     private final Calls calls;
     private final LeaderCalls leaders;
+    private final Absences absences;
     private volatile @Nullable Term current;
 
     public Controller(MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders) {
@@ -73,9 +74,11 @@ public final class Controller implements Copy.CatalogDuty {
         this.view = view;
         this.calls = calls;
         this.leaders = leaders;
+        absences = new Absences(calls, config.timing().replaceAfter());
     }
 
     public void serve() {
+        absences.serve();
         serve(Roster.BEAT, (term, beat) -> term.roster().hear(beat));
         serve(DEPLOY, (term, checked) -> term.deployer().deploy(checked.request(), checked.digest()));
         serve(UNDEPLOY, (term, request) -> term.deployer().undeploy(request));
@@ -139,13 +142,14 @@ public final class Controller implements Copy.CatalogDuty {
                 })
                 .factory());
         CatalogWriter writer = new CatalogWriter(machine, group, number);
-        Roster roster = new Roster(config, writer, view);
+        Roster roster = new Roster(config, writer, view, absences.sinceNanos());
         Deployer deployer = new Deployer(writer, roster, new Rollouts(writer, calls, leaders, threads));
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
         current = new Term(writer, roster, deployer, new Departures(writer, view), threads);
         threads.execute(() -> {
             found(writer, group.get().status().members());
             while (!Waiting.stopping()) {
+                absences.tell(writer.committed().copies(Shard.CATALOG), roster::absences);
                 review(writer, repairs, deployer);
             }
         });

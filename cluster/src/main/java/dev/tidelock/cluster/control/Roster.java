@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,11 +53,14 @@ final class Roster implements Attendance {
     private final CatalogView view;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     private final Set<Integer> everLed = ConcurrentHashMap.newKeySet();
-    // A new leader has heard nobody, so silence counts from its election.
+    private final Map<String, Long> missedSinceNanos;
+    // A new leader has heard nobody, so silence counts from its election, unless the last leader missed the server too.
     private final long beganNanos = System.nanoTime();
     private volatile long lastJoinNanos = beganNanos;
 
-    Roster(MemberConfig config, CatalogWriter writer, CatalogView view) {
+    /** See {@link Absences#sinceNanos} for {@code missedSinceNanos}. */
+    Roster(MemberConfig config, CatalogWriter writer, CatalogView view, Map<String, Long> missedSinceNanos) {
+        this.missedSinceNanos = missedSinceNanos;
         this.config = config;
         this.writer = writer;
         this.view = view;
@@ -143,13 +147,28 @@ final class Roster implements Attendance {
 
     private long fitAtNanos(String server) {
         Heard last = heard.get(server);
-        return last == null ? beganNanos : last.fitAtNanos();
+        return last == null ? missedSinceNanos.getOrDefault(server, beganNanos) : last.fitAtNanos();
     }
 
     /** Whether the server has been silent, or unable to keep copies, for longer than that and than a heartbeat takes. */
     boolean uselessFor(String server, Duration span) {
-        long nanos = System.nanoTime() - fitAtNanos(server);
-        return nanos > Math.max(span.toNanos(), pace(server).presence().toNanos());
+        long now = System.nanoTime();
+        long presenceNanos = pace(server).presence().toNanos();
+        return now - beganNanos > presenceNanos && now - fitAtNanos(server) > Math.max(span.toNanos(), presenceNanos);
+    }
+
+    /** The active servers that are on their way to being replaced. */
+    Absences.Report absences() {
+        Map<String, Long> millis = new HashMap<>();
+        for (Enrolment enrolment : writer.committed().members()) {
+            String server = enrolment.server().id();
+            long nanos = System.nanoTime() - fitAtNanos(server);
+            if (enrolment.state() == Enrolment.State.ACTIVE
+                    && nanos > pace(server).presence().toNanos()) {
+                millis.put(server, Duration.ofNanos(nanos).toMillis());
+            }
+        }
+        return new Absences.Report(millis);
     }
 
     /** Whether the shard has had a leader since this term began. */
