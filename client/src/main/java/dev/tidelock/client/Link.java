@@ -286,22 +286,26 @@ final class Link {
 
         void broke(String cause) {
             trouble = address + ": " + cause;
-            drop();
+            cancel();
             servers.broken(address, channel);
         }
 
         void drop() {
+            cancel();
+            if (quietTicks >= SUSPECT_TICKS) {
+                // After a partition, TCP would stay in its back-off for many seconds more, just when the port moves
+                // back.
+                servers.broken(address, channel);
+            }
+        }
+
+        private void cancel() {
             dropped = true;
             attempts.remove(address, this);
             if (current == this) {
                 current = null;
             }
             call.cancel("the client has moved on", null);
-            if (quietTicks >= SUSPECT_TICKS) {
-                // After a partition, TCP would stay in its back-off for many seconds more, just when the port moves
-                // back.
-                servers.broken(address, channel);
-            }
         }
 
         private void takeOver(Opened opened) {

@@ -4,11 +4,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how long a session gathers operations before it sends them. A message costs both ends far more than the
- * operations in it, so the gap between messages grows with the session's rate and with the time the cluster takes.
+ * operations in it, so the gap between messages grows with the session's rate, and beyond that as its server advises.
  */
 final class Pacer {
-    private static final long BUSY_GAP_NANOS = 4_000_000;
-    private static final long MAX_GAP_NANOS = 10_000_000;
+    private static final long BUSY_GAP_NANOS = 2_000_000;
     /** Operations that come this close together earn the whole busy gap. */
     private static final double BUSY_INTERVAL_NANOS = 1_000_000;
     /** One long silence must not hide a busy spell for long. */
@@ -38,8 +37,7 @@ final class Pacer {
             return 0;
         }
         double forRate = BUSY_GAP_NANOS * Math.min(1, BUSY_INTERVAL_NANOS / intervalNanos);
-        long gap = Math.min(MAX_GAP_NANOS, (long) Math.max(forRate, latencyNanos / 3));
-        gap = Math.max(gap, Math.min(advisedGapNanos, (long) latencyNanos / 2));
+        long gap = (long) Math.max(forRate, Math.min((double) advisedGapNanos, latencyNanos / 2));
         return Math.max(0, sentAtNanos + gap - nowNanos);
     }
 }

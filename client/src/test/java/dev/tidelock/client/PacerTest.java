@@ -12,9 +12,23 @@ class PacerTest {
 
     @Test
     void aServersAdviceLengthensTheGapToAtMostHalfOfTheWait() {
-        assertThat(gapMillis(24, 0)).isEqualTo(8);
+        assertThat(gapMillis(24, 5)).isEqualTo(5);
         assertThat(gapMillis(24, 15)).isEqualTo(12);
         assertThat(gapMillis(60, 15)).isEqualTo(15);
+    }
+
+    @Test
+    void aLongWaitAloneLengthensNothing() {
+        assertThat(gapMillis(90, 0)).isZero();
+    }
+
+    @Test
+    void aBusySessionGathersWithoutAdvice() {
+        for (int i = 0; i < 50; i++) {
+            pacer.sent(100, nowNanos);
+        }
+
+        assertThat(gapMillis(90, 0)).isEqualTo(2);
     }
 
     @Test

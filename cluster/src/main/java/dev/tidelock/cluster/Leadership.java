@@ -36,6 +36,9 @@ public interface Leadership {
     /** Like {@link #afterBatch}, but {@code action} waits for up to {@link #gatheringNanos}. */
     void afterGathering(Runnable action);
 
+    /** From the engine's thread only: how long a busy writer does best to gather its puts. */
+    long requestGapNanos();
+
     /**
      * Runs {@code action} once the term has ended and no task or callback will run any more; at once if that is so
      * already.

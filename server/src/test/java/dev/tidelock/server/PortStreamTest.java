@@ -50,6 +50,7 @@ class PortStreamTest {
                     .containsExactly(List.of(11L, 12L), List.of(13L), List.of(15L));
             assertThat(response.getNotCompleted(0).getRefused()).isEqualTo("timeout");
             assertThat(response.getDoneSaved()).isEqualTo(1);
+            assertThat(response.getRequestGapMs()).isEqualTo(7);
         }
     }
 

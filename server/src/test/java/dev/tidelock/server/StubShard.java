@@ -106,6 +106,11 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
+    public long requestGapNanos() {
+        return 6_700_000;
+    }
+
+    @Override
     public long gatheringNanos() {
         return TimeUnit.HOURS.toNanos(1);
     }

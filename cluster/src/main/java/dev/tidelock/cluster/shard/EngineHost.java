@@ -231,6 +231,11 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
+    public long requestGapNanos() {
+        return turns.requestGapNanos();
+    }
+
+    @Override
     public Runnable onEnd(Runnable action) {
         return endActions.add(action);
     }

@@ -25,6 +25,9 @@ final class Pacing {
 
     private static final long PRESSED_GATHERING_NANOS = 50_000_000;
 
+    private static final long MAX_REQUEST_GAP_NANOS = 10_000_000;
+    private static final long PRESSED_REQUEST_GAP_NANOS = 15_000_000;
+
     private final DoubleSupplier pressureGauge;
     private double pressure;
     private double load;
@@ -50,6 +53,11 @@ final class Pacing {
     long gatheringNanos() {
         return byPressure(
                 Math.min(2 * commitNanos, MAX_GATHERING_NANOS), Math.min(6 * commitNanos, PRESSED_GATHERING_NANOS));
+    }
+
+    /** Advice for writers. It follows the commit, not their whole wait, which a long cut stretches on idle machines. */
+    long requestGapNanos() {
+        return byPressure(Math.min(commitNanos, MAX_REQUEST_GAP_NANOS), PRESSED_REQUEST_GAP_NANOS);
     }
 
     void committed(long tookNanos) {

@@ -59,6 +59,10 @@ final class Turns {
         gatheredAtNanos = Math.min(gatheredAtNanos, nowNanos() + gatheringNanos());
     }
 
+    long requestGapNanos() {
+        return pacing.requestGapNanos();
+    }
+
     boolean awaitsCommit() {
         return uncommittedRecords > 0;
     }

@@ -51,6 +51,21 @@ class PacingTest {
         assertThat(pacing.gatheringNanos()).isGreaterThan(easyGathering);
     }
 
+    @Test
+    void writersAreAdvisedACommitsTimeAndMoreUnderPressure() {
+        for (int i = 0; i < 100; i++) {
+            pacing.committed(3 * MILLISECOND);
+        }
+        assertThat(pacing.requestGapNanos()).isBetween(2 * MILLISECOND, 3 * MILLISECOND);
+
+        pacing.committed(1_000 * MILLISECOND);
+        assertThat(pacing.requestGapNanos()).isEqualTo(10 * MILLISECOND);
+
+        pressure = 1;
+        pacing.logged(0);
+        assertThat(pacing.requestGapNanos()).isEqualTo(15 * MILLISECOND);
+    }
+
     /** Takes a hundred turns, and returns the time of the last. */
     private long run(long startNanos, int everyMillis, int inputs) {
         long now = startNanos;

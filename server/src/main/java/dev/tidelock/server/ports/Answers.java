@@ -9,7 +9,6 @@ import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
-import dev.tidelock.replication.Pressure;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import java.util.List;
@@ -31,8 +30,6 @@ final class Answers implements Caller {
 
     /** A reader's answers wait only while it has this many takes left for each of them. */
     private static final int SPARE_TAKES_PER_ANSWER = 4;
-
-    private static final int PRESSED_REQUEST_GAP_MILLIS = 15;
 
     private final Leadership leadership;
     private final Metrics.Outcomes outcomes;
@@ -236,7 +233,7 @@ final class Answers implements Caller {
         urgent = false;
         sentAtNanos = System.nanoTime();
         if (gathered.getCompletedCount() > 0) {
-            gathered.setRequestGapMs((int) (Pressure.now() * PRESSED_REQUEST_GAP_MILLIS));
+            gathered.setRequestGapMs((int) Math.round(leadership.requestGapNanos() / 1e6));
         }
         sink.accept(gathered.build());
     }
