@@ -34,15 +34,21 @@ final class Progress {
         recorders.forEach(recorder -> waits.add(recorder.getIntervalHistogram()));
         long takes = takeCounts.stream().mapToLong(AtomicLong::get).sum() - takesReported;
         takesReported += takes;
+        int rule = dev.tidelock.client.Trial.rule;
+        // Three seconds each, in an order that turns round on every second pass.
+        int slot = (int) (second / 3 % 12);
+        dev.tidelock.client.Trial.rule = slot < 6 ? slot : 11 - slot;
         return String.format(
                 Locale.ROOT,
-                "%4d s  %-7s %7d puts %8d takes   p50 %7.1f   p99 %7.1f   max %7.1f ms",
+                "%4d s  %-7s %7d puts %8d takes   p50 %7.1f   p99 %7.1f   max %7.1f ms rule %d %s",
                 second,
                 phase,
                 waits.getTotalCount(),
                 takes,
                 waits.getValueAtPercentile(50) / 1e3,
                 waits.getValueAtPercentile(99) / 1e3,
-                waits.getMaxValue() / 1e3);
+                waits.getMaxValue() / 1e3,
+                rule,
+                second % 3 == 1 ? "first" : "later");
     }
 }

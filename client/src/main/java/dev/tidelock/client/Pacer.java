@@ -19,6 +19,7 @@ final class Pacer {
     private double intervalNanos = LONGEST_SAMPLE_NANOS;
     private double latencyNanos;
     private long advisedGapNanos;
+    private long commitNanos;
 
     void sent(int count, long nowNanos) {
         double sample = (double) Math.min(nowNanos - sentAtNanos, LONGEST_SAMPLE_NANOS) / count;
@@ -28,7 +29,8 @@ final class Pacer {
     }
 
     void answered(long waitedNanos, int advisedGapMillis) {
-        advisedGapNanos = TimeUnit.MILLISECONDS.toNanos(advisedGapMillis);
+        advisedGapNanos = TimeUnit.MILLISECONDS.toNanos(advisedGapMillis % 100);
+        commitNanos = advisedGapMillis / 100 * 100_000L;
         latencyNanos += (Math.min(waitedNanos, LONGEST_SAMPLE_NANOS) - latencyNanos) / 8;
     }
 
@@ -38,8 +40,20 @@ final class Pacer {
             return 0;
         }
         double forRate = BUSY_GAP_NANOS * Math.min(1, BUSY_INTERVAL_NANOS / intervalNanos);
-        long gap = Math.min(MAX_GAP_NANOS, (long) Math.max(forRate, latencyNanos / 3));
-        gap = Math.max(gap, Math.min(advisedGapNanos, (long) latencyNanos / 2));
+        long gap = (long)
+                switch (Trial.rule) {
+                    case 0 -> Math.max(Math.min(MAX_GAP_NANOS, Math.max(forRate, latencyNanos / 3)), advice(0));
+                    case 1 -> Math.max(forRate, advice(0));
+                    case 2 -> Math.max(forRate / 2, advice(0));
+                    case 3 -> Math.max(forRate / 2, advice(commitNanos / 2));
+                    case 4 -> Math.max(forRate / 2, advice(commitNanos));
+                    default -> advice(commitNanos);
+                };
         return Math.max(0, sentAtNanos + gap - nowNanos);
+    }
+
+    private double advice(long easyNanos) {
+        double easy = Math.min(easyNanos, MAX_GAP_NANOS);
+        return Math.min(latencyNanos / 2, easy + advisedGapNanos / 15e6 * (15e6 - easy));
     }
 }

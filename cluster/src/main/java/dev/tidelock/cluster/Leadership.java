@@ -33,6 +33,10 @@ public interface Leadership {
     /** From the engine's thread only: how long answers that nobody is blocked on may wait for more to join them. */
     long gatheringNanos();
 
+    default long commitNanos() {
+        return 0;
+    }
+
     /** Like {@link #afterBatch}, but {@code action} waits for up to {@link #gatheringNanos}. */
     void afterGathering(Runnable action);
 

@@ -221,6 +221,11 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
+    public long commitNanos() {
+        return turns.commitNanos();
+    }
+
+    @Override
     public long gatheringNanos() {
         return turns.gatheringNanos();
     }

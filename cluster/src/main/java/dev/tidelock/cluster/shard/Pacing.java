@@ -29,7 +29,7 @@ final class Pacing {
     private double pressure;
     private double load;
     private long loadAtNanos;
-    private long commitNanos;
+    long commitNanos;
     private long outputAtNanos = Long.MIN_VALUE / 2;
 
     Pacing(DoubleSupplier pressureGauge) {

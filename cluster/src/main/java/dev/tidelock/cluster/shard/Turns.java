@@ -50,6 +50,10 @@ final class Turns {
         afterBatch.add(action);
     }
 
+    long commitNanos() {
+        return pacing.commitNanos;
+    }
+
     long gatheringNanos() {
         return pacing.gatheringNanos();
     }

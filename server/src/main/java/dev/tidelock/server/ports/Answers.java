@@ -236,7 +236,8 @@ final class Answers implements Caller {
         urgent = false;
         sentAtNanos = System.nanoTime();
         if (gathered.getCompletedCount() > 0) {
-            gathered.setRequestGapMs((int) (Pressure.now() * PRESSED_REQUEST_GAP_MILLIS));
+            gathered.setRequestGapMs((int) (Pressure.now() * PRESSED_REQUEST_GAP_MILLIS)
+                    + 100 * (int) (leadership.commitNanos() / 100_000));
         }
         sink.accept(gathered.build());
     }
