@@ -99,6 +99,7 @@ final class Commits {
     }
 
     private void tell(RoundId round, List<Integer> route, int prefix) {
-        region.relay.send(Messages.Notice.Kind.DECISION, round, route, prefix, region.decider.isPausing());
+        region.relay.send(
+                Wire.notice(Messages.Notice.Kind.DECISION, round, route, prefix).build(), region.decider.isPausing());
     }
 }

@@ -21,5 +21,6 @@ enum Counter {
     RECALLED_SHARES,
     CLAIMS,
     TREE_CHANGES,
-    LINKS_LOST
+    LINKS_LOST,
+    PARCELS_PASSED
 }

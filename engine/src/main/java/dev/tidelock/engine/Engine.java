@@ -22,6 +22,14 @@ public interface Engine {
     /** A frame that another shard's engine sent. Frames may be lost, repeated and reordered. */
     void receive(ByteString frame);
 
+    /**
+     * Relays a frame without reading its messages or taking a turn, if they are all for shards further on. The array
+     * then holds, from the same offset, the frame to send now. It may be tried at any time between turns.
+     *
+     * @return the shard to send it to; or a negative number, and the frame is unchanged and should go to {@link #receive}
+     */
+    int pass(byte[] frame, int offset, long nowNanos);
+
     /** Fires what can fire, and returns what the host must do. */
     Turn turn(long nowNanos);
 

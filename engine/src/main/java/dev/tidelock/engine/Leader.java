@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.store.Store;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -46,6 +47,15 @@ final class Leader implements Engine {
     @Override
     public void receive(ByteString frame) {
         context.links.receive(frame);
+    }
+
+    @Override
+    public int pass(byte[] frame, int offset, long nowNanos) {
+        int nextHop = context.links.pass(frame, offset, nowNanos);
+        if (nextHop != Links.NOT_PASSED) {
+            context.count(Counter.PARCELS_PASSED);
+        }
+        return nextHop;
     }
 
     @Override

@@ -56,6 +56,9 @@ abstract class LiveEnd {
     boolean offeredBlocked;
     boolean contentUnreported;
 
+    @Nullable
+    Chain reportedOwner;
+
     private final List<Lane> brokenLanes = new ArrayList<>(0);
     private @Nullable Lane first;
     private @Nullable Lane last;

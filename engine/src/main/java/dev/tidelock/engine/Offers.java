@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
@@ -24,6 +25,9 @@ final class Offers {
 
     /** Whether the offer being made may enable a step. One that only confirms what steps have used can wait. */
     private boolean urgent;
+
+    /** Whether it only says how far a decider has got with ends that it still holds, which nobody else can use. */
+    private boolean routine;
 
     Offers(Region region) {
         this.region = region;
@@ -70,6 +74,7 @@ final class Offers {
         Messages.Offer.Builder offer =
                 Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
         urgent = complete || !withdrawn.isEmpty();
+        routine = true;
         for (Piece piece : region.subtree.pieces()) {
             if (!piece.offered && parent != Tree.NO_PARENT) {
                 offer.addSketches(
@@ -90,7 +95,8 @@ final class Offers {
         complete = false;
         if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
             region.tree.tell();
-            region.send(parent, Messages.Message.newBuilder().setOffer(offer), urgent);
+            Urgency urgency = urgent ? Urgency.NOW : routine ? Urgency.EVENTUALLY : Urgency.SOON;
+            region.sendAlong(List.of(parent), Messages.Message.newBuilder().setOffer(offer), urgency);
         }
     }
 
@@ -120,6 +126,8 @@ final class Offers {
         end.offeredBlocked = offer.getBlocked();
         end.busy = false;
         Chain owner = end.knownOwner();
+        routine &= owner != null && owner.equals(end.reportedOwner) && !offer.getBusy() && end.reasons == 0;
+        end.reportedOwner = owner;
         if (owner != null) {
             offer.setOwnerShard(owner.shard()).setOwnerTerm(owner.term());
         }
@@ -145,6 +153,7 @@ final class Offers {
         if (!lane.end.kind().source()) {
             long known = Math.clamp(lane.offered, position, limit);
             urgent |= limit < lane.offered || (limit > known && known - position < AMPLE_ROOM + (limit - position) / 2);
+            routine &= limit == lane.offered;
             lane.offered = limit;
             return offer.setLimit(limit);
         }

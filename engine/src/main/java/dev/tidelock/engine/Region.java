@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.model.Fragment;
 import java.util.List;
@@ -75,14 +76,12 @@ final class Region {
     }
 
     void send(int neighbour, Messages.Message.Builder message) {
-        send(neighbour, message, true);
+        sendAlong(List.of(neighbour), message, Urgency.NOW);
     }
 
-    void send(int neighbour, Messages.Message.Builder message, boolean urgent) {
-        context.links.send(
-                neighbour,
-                message.setDeployment(part.deployment()).setRegion(id).build(),
-                urgent);
+    void sendAlong(List<Integer> way, Messages.Message.Builder message, Urgency urgency) {
+        context.links.sendAlong(
+                way, message.setDeployment(part.deployment()).setRegion(id).build(), urgency);
     }
 
     void receive(int neighbour, Messages.Message message) {

@@ -1,5 +1,7 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.engine.link.Links;
+import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import java.util.ArrayList;
@@ -28,39 +30,43 @@ final class Relay {
                         Wire.roundId(region.id, prepare.getRound()), share, Wire.items(prepare), votesLast);
             } else {
                 byNeighbour
-                        .computeIfAbsent(nextHop(share.getRouteList()), hop -> new ArrayList<>())
+                        .computeIfAbsent(wayAhead(share.getRouteList()).getFirst(), hop -> new ArrayList<>())
                         .add(share);
             }
         }
-        byNeighbour.forEach((neighbour, shares) -> region.send(
-                neighbour,
-                Messages.Message.newBuilder()
-                        .setPrepare(shares.size() == prepare.getSharesCount() ? prepare : narrow(prepare, shares))));
-    }
-
-    void send(Messages.Notice.Kind kind, RoundId round, List<Integer> route, int prefix) {
-        send(kind, round, route, prefix, false);
-    }
-
-    /** @param mayWait whether a frame will soon leave the same way, and take the notice along */
-    void send(Messages.Notice.Kind kind, RoundId round, List<Integer> route, int prefix, boolean mayWait) {
-        forward(Wire.notice(kind, round).addAllRoute(route).setPrefix(prefix).build(), mayWait);
-    }
-
-    void forward(Messages.Notice notice) {
-        forward(notice, false);
-    }
-
-    void forward(Messages.Notice notice, boolean mayWait) {
-        List<Integer> route = notice.getRouteList();
-        if (route.getLast() != shard) {
-            // Nothing waits for the acknowledgement of a whole run. News of a short one is always urgent.
-            boolean unhurried = mayWait || notice.getKind() == Messages.Notice.Kind.ACKNOWLEDGEMENT;
-            boolean urgent = !unhurried || notice.getPrefix() != Round.WHOLE;
-            region.context.closing.add(() ->
-                    region.send(nextHop(route), Messages.Message.newBuilder().setNotice(notice), urgent));
-            return;
+        for (List<Messages.Share> shares : byNeighbour.values()) {
+            List<Integer> way = wayAhead(shares.getFirst().getRouteList());
+            for (Messages.Share share : shares.subList(1, shares.size())) {
+                way = Links.commonWay(way, wayAhead(share.getRouteList()));
+            }
+            Messages.Prepare behind = shares.size() == prepare.getSharesCount() ? prepare : narrow(prepare, shares);
+            region.sendAlong(way, Messages.Message.newBuilder().setPrepare(behind), Urgency.NOW);
         }
+    }
+
+    /** Sends a notice on its way, or acts on one that has arrived. */
+    void forward(Messages.Notice notice) {
+        if (notice.getRouteList().getLast() == shard) {
+            deliver(notice);
+        } else {
+            // Nothing waits for the acknowledgement of a whole run.
+            send(notice, notice.getKind() == Messages.Notice.Kind.ACKNOWLEDGEMENT);
+        }
+    }
+
+    /** @param mayWait whether a frame will soon leave the same way. News of a short run never waits for it. */
+    void send(Messages.Notice notice, boolean mayWait) {
+        boolean whole = notice.getPrefix() == Round.WHOLE;
+        List<Integer> ahead = wayAhead(notice.getRouteList());
+        // News of a short run must not overtake the offers that say what it left behind, so every fragment reads it.
+        List<Integer> way = whole || notice.getKind() == Messages.Notice.Kind.QUESTION ? ahead : ahead.subList(0, 1);
+        Urgency urgency = mayWait && whole ? Urgency.SOON : Urgency.NOW;
+        region.context.closing.add(
+                () -> region.sendAlong(way, Messages.Message.newBuilder().setNotice(notice), urgency));
+    }
+
+    private void deliver(Messages.Notice notice) {
+        List<Integer> route = notice.getRouteList();
         RoundId round = Wire.roundId(region.id, notice.getRound());
         switch (notice.getKind()) {
             case VOTE -> region.decider.vote(round, route.getFirst(), notice.getPrefix(), notice.getVoterTerm());
@@ -76,8 +82,8 @@ final class Relay {
         }
     }
 
-    private int nextHop(List<Integer> route) {
-        return route.get(route.indexOf(shard) + 1);
+    private List<Integer> wayAhead(List<Integer> route) {
+        return route.subList(route.indexOf(shard) + 1, route.size());
     }
 
     /** Items that none of the shares gets are left blank, which keeps the numbers of the others. */

@@ -174,10 +174,12 @@ final class Voter {
 
     private void vote(Share share, int prefix, long earlyTerm, boolean votesLast) {
         share.voted = true;
-        region.relay.forward(
-                Wire.notice(Messages.Notice.Kind.VOTE, share.record.round())
-                        .addAllRoute(share.record.route().reversed())
-                        .setPrefix(prefix)
+        region.relay.send(
+                Wire.notice(
+                                Messages.Notice.Kind.VOTE,
+                                share.record.round(),
+                                share.record.route().reversed(),
+                                prefix)
                         .setVoterTerm(earlyTerm)
                         .build(),
                 !votesLast);
@@ -247,7 +249,8 @@ final class Voter {
     private void acknowledge(RoundId round, int prefix, List<Integer> routeBack) {
         context.afterCommit(
                 prefix != Round.WHOLE,
-                () -> region.relay.send(Messages.Notice.Kind.ACKNOWLEDGEMENT, round, routeBack, prefix));
+                () -> region.relay.forward(Wire.notice(Messages.Notice.Kind.ACKNOWLEDGEMENT, round, routeBack, prefix)
+                        .build()));
     }
 
     private void ask() {

@@ -43,6 +43,10 @@ final class Wire {
         return Messages.Notice.newBuilder().setKind(kind).setRound(round(round));
     }
 
+    static Messages.Notice.Builder notice(Messages.Notice.Kind kind, RoundId round, List<Integer> route, int prefix) {
+        return notice(kind, round).addAllRoute(route).setPrefix(prefix);
+    }
+
     static RoundId roundId(int region, Messages.Round round) {
         return new RoundId(region, round.getShard(), round.getTerm(), round.getNumber());
     }

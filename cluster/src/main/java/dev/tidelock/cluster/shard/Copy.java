@@ -184,5 +184,10 @@ public final class Copy {
         public void send(long term, Turn.Frame frame) {
             context.frames().send(shard, term, frame);
         }
+
+        @Override
+        public void pass(long term, int toShard, byte[] message) {
+            context.frames().address(shard, term, toShard, message);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -40,6 +41,9 @@ public final class EngineHost implements Leadership {
         Appender group();
 
         void send(long term, Turn.Frame frame);
+
+        /** Sends on a message that the engine has {@linkplain Engine#pass passed}. */
+        void pass(long term, int toShard, byte[] message);
 
         /** The engine has thrown. It runs no more, so this copy must give up the lead. */
         void broke(EngineHost host);
@@ -131,7 +135,29 @@ public final class EngineHost implements Leadership {
         return true;
     }
 
-    void receive(ByteString frame) {
+    /** Takes a message that has a frame from that offset on. */
+    void receive(byte[] message, int offset) {
+        if (!passHere(message, offset)) {
+            receive(UnsafeByteOperations.unsafeWrap(message, offset, message.length - offset));
+        }
+    }
+
+    private boolean passHere(byte[] message, int offset) {
+        if (!turning.tryLock()) {
+            return false;
+        }
+        try {
+            int nextHop = ended ? -1 : turns.pass(message, offset);
+            if (nextHop >= 0) {
+                surroundings.pass(term, nextHop, message);
+            }
+            return nextHop >= 0;
+        } finally {
+            turning.unlock();
+        }
+    }
+
+    private void receive(ByteString frame) {
         if (inbox.overflowing()) {
             tally.framesDropped.increment();
         } else if (!ended) {

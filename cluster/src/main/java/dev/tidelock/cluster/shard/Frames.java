@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.replication.Transport;
@@ -26,14 +25,20 @@ final class Frames {
     }
 
     void send(int fromShard, long term, Turn.Frame frame) {
-        String server = leaders.bestGuess(frame.shard());
+        ByteBuffer message = ByteBuffer.allocate(HEADER_BYTES + frame.bytes().size());
+        frame.bytes().copyTo(message.position(HEADER_BYTES));
+        address(fromShard, term, frame.shard(), message.array());
+    }
+
+    /** Writes the header of a message that has its frame already, and sends it. */
+    void address(int fromShard, long term, int toShard, byte[] message) {
+        String server = leaders.bestGuess(toShard);
         if (server == null) {
             tally.framesDropped.increment();
             return;
         }
-        ByteBuffer message = ByteBuffer.allocate(HEADER_BYTES + frame.bytes().size());
-        frame.bytes().copyTo(message.putInt(frame.shard()).putInt(fromShard).putLong(term));
-        transport.send(server, Channels.FRAMES, message.array());
+        ByteBuffer.wrap(message).putInt(toShard).putInt(fromShard).putLong(term);
+        transport.send(server, Channels.FRAMES, message);
     }
 
     private void receive(String from, byte[] message) {
@@ -46,7 +51,7 @@ final class Frames {
             tally.framesDropped.increment();
             leaders.redirect(from, shard, copy == null ? null : copy.leader());
         } else {
-            host.receive(UnsafeByteOperations.unsafeWrap(message, HEADER_BYTES, message.length - HEADER_BYTES));
+            host.receive(message, HEADER_BYTES);
         }
     }
 }

@@ -59,7 +59,12 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
 
         @Override
         public void send(long term, Turn.Frame frame) {
-            Objects.requireNonNull(hosts.get(frame.shard())).receive(frame.bytes());
+            pass(term, frame.shard(), frame.bytes().toByteArray());
+        }
+
+        @Override
+        public void pass(long term, int toShard, byte[] message) {
+            Objects.requireNonNull(hosts.get(toShard)).receive(message, 0);
         }
 
         @Override

@@ -109,6 +109,15 @@ final class Turns {
         tally.turnNanos.add(nowNanos() - began);
     }
 
+    /** See {@link Engine#pass}. */
+    int pass(byte[] frame, int offset) {
+        int nextHop = engine.pass(frame, offset, nowNanos());
+        if (nextHop >= 0) {
+            tally.framesSent.increment();
+        }
+        return nextHop;
+    }
+
     /** Sends the answers that are due. Returns whether a record had committed. */
     boolean answer() {
         boolean any = false;

@@ -1,7 +1,7 @@
 package dev.tidelock.engine.link;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.proto.Messages;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -12,30 +12,34 @@ import java.util.concurrent.TimeUnit;
  */
 final class Link {
     private static final int VERSION = 1;
-    /** A relay passes a frame on only once it has all of it, so a large one would cross each hop in turn. */
-    private static final int FRAME_BYTES = 64 << 10;
-
-    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private final Links links;
     private final int peer;
-    private final List<Messages.Message> outbox = new ArrayList<>();
+    private final Outbox outbox;
     private Messages.Epoch own;
     private Messages.Epoch theirs = Messages.Epoch.getDefaultInstance();
     private long sent;
     private long received;
     private boolean up;
-    private boolean urgent;
+    private boolean peerTakesParcels;
     private long heardNanos;
-    private long frameDueNanos;
 
     Link(Links links, int peer, long nowNanos) {
         this.links = links;
         this.peer = peer;
         this.own = links.newEpoch();
-        this.frameDueNanos = nowNanos;
+        this.outbox = new Outbox(nowNanos);
+    }
+
+    static Messages.Frame.Builder head(int shard, Messages.Epoch sender, Messages.Epoch receiver, long seq) {
+        return Messages.Frame.newBuilder()
+                .setVersion(VERSION)
+                .setShard(shard)
+                .setSender(sender)
+                .setReceiver(receiver)
+                .setSeq(seq)
+                .setTakesParcels(true);
     }
 
     boolean isUp() {
@@ -43,14 +47,30 @@ final class Link {
     }
 
     long dueNanos() {
-        return frameDueNanos;
+        return outbox.dueNanos();
     }
 
-    void send(Messages.Message message, boolean urgentMessage) {
+    void send(Messages.Message message, List<Integer> way, Urgency urgency) {
         if (up) {
-            outbox.add(message);
-            urgent |= urgentMessage;
+            outbox.add(message, peerTakesParcels ? way : List.of(), urgency);
         }
+    }
+
+    /**
+     * Counts a parcel as received here and as sent on the other link, and addresses it anew. Declines one that is out of
+     * turn, and one that messages are waiting to join.
+     */
+    boolean pass(Label label, Link onward, long nowNanos) {
+        boolean inTurn = up && label.seq() == received + 1 && label.isBetween(theirs, own);
+        if (!inTurn || !onward.up || !onward.peerTakesParcels || onward.outbox.holdsParcel()) {
+            return false;
+        }
+        received++;
+        heardNanos = nowNanos;
+        label.advance();
+        onward.address(label);
+        onward.outbox.sentParcel(nowNanos);
+        return true;
     }
 
     void receive(Messages.Frame frame, long nowNanos) {
@@ -70,6 +90,7 @@ final class Link {
         }
         received++;
         heardNanos = nowNanos;
+        peerTakesParcels = frame.getTakesParcels();
         if (!up) {
             up = true;
             links.listener().linkUp(peer);
@@ -84,27 +105,24 @@ final class Link {
     }
 
     void flush(long nowNanos, Links.Sender sender) {
-        if (!urgent && nowNanos < frameDueNanos) {
-            frameDueNanos = outbox.isEmpty() ? frameDueNanos : Math.min(frameDueNanos, nowNanos + LINGER_NANOS);
-            return;
+        outbox.flush(nowNanos, (messages, way) -> sender.send(peer, encode(messages, way)));
+    }
+
+    private ByteString encode(List<Messages.Message> messages, List<Integer> way) {
+        if (way.isEmpty()) {
+            return head(links.shard(), own, theirs, ++sent)
+                    .addAllMessages(messages)
+                    .build()
+                    .toByteString();
         }
-        urgent = false;
-        frameDueNanos = nowNanos + HEARTBEAT_NANOS;
-        int next = 0;
-        do {
-            Messages.Frame.Builder frame = Messages.Frame.newBuilder()
-                    .setVersion(VERSION)
-                    .setShard(links.shard())
-                    .setSender(own)
-                    .setReceiver(theirs)
-                    .setSeq(++sent);
-            for (long bytes = 0; next < outbox.size() && bytes < FRAME_BYTES; next++) {
-                frame.addMessages(outbox.get(next));
-                bytes += outbox.get(next).getSerializedSize();
-            }
-            sender.send(peer, frame.build().toByteString());
-        } while (next < outbox.size());
-        outbox.clear();
+        Label label = Label.along(way);
+        address(label);
+        return label.attachTo(
+                Messages.Frame.newBuilder().addAllMessages(messages).build());
+    }
+
+    private void address(Label label) {
+        label.address(links.shard(), own, theirs, ++sent);
     }
 
     private void breakSession(long nowNanos) {
@@ -115,8 +133,7 @@ final class Link {
     private void endSession(long nowNanos) {
         sent = 0;
         received = 0;
-        outbox.clear();
-        frameDueNanos = nowNanos;
+        outbox.clear(nowNanos);
         if (up) {
             up = false;
             links.listener().linkDown(peer);

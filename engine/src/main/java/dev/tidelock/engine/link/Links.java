@@ -9,11 +9,14 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** A shard's links to its neighbours: one for each, shared by all regions and buffers. */
 public final class Links {
+    public static final int NOT_PASSED = -1;
+
     /** Hears what happens on the links, during {@link #deliver}. */
     public interface Listener {
         /** A session has begun, and nothing that was said before it can be relied on. */
@@ -48,16 +51,32 @@ public final class Links {
         peers.forEach(peer -> links.computeIfAbsent(peer, absent -> new Link(this, peer, nowNanos)));
     }
 
+    /** Sends a message with the next frame, or drops it if the link is down. */
+    public void send(int peer, Messages.Message message, Urgency urgency) {
+        sendAlong(List.of(peer), message, urgency);
+    }
+
     /**
-     * Sends a message with the next frame, or drops it if the link is down.
-     *
-     * @param urgent whether it is worth a frame of its own; if not, it waits a little for company
+     * Sends a message to the first shard of the way. Those before the last would only pass it on, so their listeners may
+     * or may not hear it.
      */
-    public void send(int peer, Messages.Message message, boolean urgent) {
-        Link link = links.get(peer);
+    public void sendAlong(List<Integer> way, Messages.Message message, Urgency urgency) {
+        Link link = links.get(way.getFirst());
         if (link != null) {
-            link.send(message, urgent);
+            link.send(message, way, urgency);
         }
+    }
+
+    /** See {@link dev.tidelock.engine.Engine#pass}. */
+    public int pass(byte[] frame, int offset, long nowNanos) {
+        Label label = Label.in(frame, offset);
+        if (label == null) {
+            return NOT_PASSED;
+        }
+        int nextHop = label.nextHop();
+        Link from = links.get(label.shard());
+        Link onward = links.get(nextHop);
+        return from != null && onward != null && from.pass(label, onward, nowNanos) ? nextHop : NOT_PASSED;
     }
 
     public boolean isUp(int peer) {
@@ -72,7 +91,7 @@ public final class Links {
     /** Hands the frames received since the last turn to the listener, and then judges silences. */
     public void deliver(long nowNanos) {
         for (ByteString bytes = inbox.poll(); bytes != null; bytes = inbox.poll()) {
-            Messages.Frame frame = parse(Messages.Frame.parser(), bytes);
+            Messages.Frame frame = read(bytes);
             Link link = links.get(frame.getShard());
             if (link != null) {
                 link.receive(frame, nowNanos);
@@ -104,6 +123,21 @@ public final class Links {
 
     Messages.Epoch newEpoch() {
         return Messages.Epoch.newBuilder().setTerm(term).setNumber(++epochs).build();
+    }
+
+    /** The hops with which both ways begin. */
+    public static List<Integer> commonWay(List<Integer> one, List<Integer> other) {
+        int hops = 0;
+        while (hops < Math.min(one.size(), other.size()) && one.get(hops).equals(other.get(hops))) {
+            hops++;
+        }
+        return hops == one.size() ? one : one.subList(0, hops);
+    }
+
+    /** Decodes a frame, be it a parcel or not. */
+    public static Messages.Frame read(ByteString bytes) {
+        Messages.Frame frame = parse(Messages.Frame.parser(), bytes);
+        return frame.getLabel().isEmpty() ? frame : Label.open(frame);
     }
 
     /** The result refers to {@code bytes} rather than copying from them. */

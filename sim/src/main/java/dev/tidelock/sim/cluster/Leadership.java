@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.store.Format;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 /** One term of a shard: the real engine, hosted over a model of the log. */
 final class Leadership {
     private static final int TURNS_FOR_EACH_RELAY = 3;
+    private static final int FRAMES_FOR_EACH_BUSY_ONE = 8;
     private static final int TURNS_BETWEEN_COMPARISONS = 50;
 
     private final Shard shard;
@@ -75,7 +77,15 @@ final class Leadership {
 
     void receive(ByteString frame) {
         pass(() -> Moments.ofFrame(shard.id, frame, false));
-        input(_ -> engine.receive(frame));
+        // A host whose engine is busy does not try to pass a frame.
+        boolean free = !ended && clock.nanos() >= pausedUntilNanos && random.nextInt(FRAMES_FOR_EACH_BUSY_ONE) > 0;
+        byte[] bytes = frame.toByteArray();
+        int nextHop = free ? engine.pass(bytes, 0, clock.nanos()) : Links.NOT_PASSED;
+        if (nextHop == Links.NOT_PASSED) {
+            input(_ -> engine.receive(frame));
+        } else {
+            send(new Turn.Frame(nextHop, ByteString.copyFrom(bytes)));
+        }
     }
 
     void pause(long durationNanos) {
@@ -175,11 +185,13 @@ final class Leadership {
                 engine.admin().report().forEach(this::compareWithFollower);
             }
         }
-        for (Turn.Frame frame : turn.frames()) {
-            if (!ended) {
-                world.network.send(shard.id, frame);
-                pass(() -> Moments.ofFrame(shard.id, frame.bytes(), true));
-            }
+        turn.frames().forEach(this::send);
+    }
+
+    private void send(Turn.Frame frame) {
+        if (!ended) {
+            world.network.send(shard.id, frame);
+            pass(() -> Moments.ofFrame(shard.id, frame.bytes(), true));
         }
     }
 

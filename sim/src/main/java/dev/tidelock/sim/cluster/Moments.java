@@ -1,11 +1,10 @@
 package dev.tidelock.sim.cluster;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RecordReader;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +93,7 @@ final class Moments {
         Set<String> moments = new TreeSet<>();
         BiConsumer<Talk, List<Integer>> note = (talk, route) ->
                 moments.add(talk.moment(sending, shard != (sending ? route.getFirst() : route.getLast())));
-        for (Messages.Message message : parse(frame).getMessagesList()) {
+        for (Messages.Message message : Links.read(frame).getMessagesList()) {
             switch (message.getBodyCase()) {
                 case PREPARE ->
                     message.getPrepare()
@@ -118,13 +117,5 @@ final class Moments {
             return Talk.EARLY_VOTE;
         }
         return Talk.valueOf(notice.getKind().name());
-    }
-
-    private static Messages.Frame parse(ByteString frame) {
-        try {
-            return Messages.Frame.parseFrom(frame);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -68,12 +68,23 @@ record Scenario(Connector connector, Plan plan) {
             compile("(a, b, x, y) { sync(a, l) sync(l, m) sync(b, m) sync(m, x) sync(m, r) sync(r, y) }"),
             Map.of("a", 0, "l", 1, "b", 2, "m", 3, "x", 2, "r", 4, "y", 5));
 
+    /** Routes that are long enough for parcels, and that part. A second writer halfway competes for the same readers. */
+    private static final Scenario FORK = placed(
+            compile(
+                    "(h[0], b, h[7], y) { { sync(h[i - 1], h[i]) | i : <1..7> } sync(b, h[3]) sync(h[4], r) sync(r, y) }"),
+            IntStream.rangeClosed(0, 9)
+                    .boxed()
+                    .collect(Collectors.toMap(hop -> hop < 8 ? "h[" + hop + "]" : hop == 8 ? "r" : "y", hop -> hop)));
+
     static Scenario draw(SplittableRandom random) {
         if (random.nextInt(10) == 0) {
             return STREAM;
         }
         if (random.nextInt(50) == 0) {
             return random.nextInt(4) == 0 ? CORRIDOR : BACKLOG;
+        }
+        if (random.nextInt(50) == 0) {
+            return FORK;
         }
         Connector connector = random.nextInt(3) == 0
                 ? SHAPES.get(random.nextInt(SHAPES.size()))
