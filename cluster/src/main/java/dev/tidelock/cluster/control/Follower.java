@@ -249,7 +249,7 @@ public final class Follower {
     }
 
     static Duration spread(Duration perServer, int servers) {
-        return Duration.ofNanos(ThreadLocalRandom.current().nextLong(1 + perServer.toNanos() * servers));
+        return Waiting.anyUpTo(perServer.multipliedBy(servers));
     }
 
     static Duration backOff(Duration pause) {

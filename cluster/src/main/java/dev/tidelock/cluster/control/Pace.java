@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 
 /**
@@ -8,20 +9,32 @@ import java.time.Duration;
  *
  * @param hold how long the leader keeps back a reply that has no news
  * @param period the least time from one heartbeat to the next
+ * @param spread the most by which the leader delays news that gives the sender no work. A machine's whole reserve
+ *     would otherwise read it in the same instant, and take the cores from the server that works.
  */
-record Pace(Duration hold, Duration period) {
-    static final Pace FASTEST = new Pace(Duration.ofSeconds(1), Duration.ZERO);
+record Pace(Duration hold, Duration period, Duration spread) {
+    static final Pace FASTEST = new Pace(Duration.ofSeconds(1), Duration.ZERO, Duration.ZERO);
 
     private static final Duration SLACK = Duration.ofSeconds(2);
     private static final int SLOWER_WITHOUT_COPIES = 5;
 
     /** However fast the catalog changes, its leader gets about a thousand heartbeats a second at most. */
     static Pace of(Roster.Beat beat, Catalog catalog) {
-        int slower = beat.server().sharesMachine() && beat.stored().isEmpty() ? SLOWER_WITHOUT_COPIES : 1;
+        boolean inReserve = beat.server().sharesMachine() && beat.stored().isEmpty();
+        int slower = inReserve ? SLOWER_WITHOUT_COPIES : 1;
         int servers = catalog.servers().rows().size();
         Duration hold = Duration.ofMillis(Math.max(FASTEST.hold.toMillis(), 2L * servers));
-        return new Pace(
-                hold.multipliedBy(slower), Duration.ofMillis(10L + servers).multipliedBy(slower));
+        Duration period = Duration.ofMillis(10L + servers).multipliedBy(slower);
+        return new Pace(hold.multipliedBy(slower), period, inReserve ? period : Duration.ZERO);
+    }
+
+    /** How much longer to keep back a reply to the server, when the catalog has come to this. */
+    Duration delay(String server, Catalog catalog) {
+        return spread.isZero()
+                        || catalog.shards().stream()
+                                .anyMatch(shard -> shard.holders().contains(server))
+                ? Duration.ZERO
+                : Waiting.anyUpTo(spread);
     }
 
     /** How long the sender waits for a reply. */

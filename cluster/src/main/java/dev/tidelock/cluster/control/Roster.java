@@ -82,7 +82,11 @@ final class Roster implements Attendance {
         note(beat);
         everLed.addAll(beat.led());
         if (beat.admitted()) {
-            view.awaitAfter(beat.version(), pace(beat.server().id()).hold());
+            Pace pace = pace(beat.server().id());
+            view.awaitAfter(beat.version(), pace.hold());
+            if (view.get().version() > beat.version()) {
+                Waiting.sleep(pace.delay(beat.server().id(), view.get()));
+            }
             return view.sharedDeltaSince(beat.version(), beat.version() + 1);
         }
         // The sender will delete copies on the strength of this reply.

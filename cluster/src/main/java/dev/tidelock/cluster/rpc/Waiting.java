@@ -7,6 +7,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -21,6 +22,11 @@ public final class Waiting {
 
     public static boolean stopping() {
         return Thread.currentThread().isInterrupted();
+    }
+
+    /** A random wait, for what many servers would otherwise do at the same moment. */
+    public static Duration anyUpTo(Duration longest) {
+        return Duration.ofNanos(ThreadLocalRandom.current().nextLong(1 + longest.toNanos()));
     }
 
     public static void sleep(Duration duration) {

@@ -24,9 +24,6 @@ public final class Steward implements AutoCloseable {
     private static final Duration ROUND_EVERY = Duration.ofMillis(250);
     private static final Duration UNREADY_ROUND_EVERY = Duration.ofMillis(50);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(1);
-    private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
-    /** Each save writes the whole view, which grows with the cluster. */
-    private static final Duration SAVE_LATER_PER_SERVER = Duration.ofMillis(25);
     /** A server with no copies has nothing to do until the catalog changes, which wakes it. */
     private static final Duration EMPTY_ROUND_EVERY = Duration.ofSeconds(10);
 
@@ -47,12 +44,11 @@ public final class Steward implements AutoCloseable {
     private volatile Health health = new Health(false, "waiting for the founding servers");
 
     // Owned by the thread.
-    private long savedVersion;
+    private final Saves saves;
     private long assignedVersion;
     private boolean assignedConfirmed;
     private boolean housed;
     private int recordFormat;
-    private Deadline nextSave = Deadline.after(Duration.ZERO);
     private Deadline chores = Deadline.after(Duration.ZERO);
 
     // Guarded by this.
@@ -76,7 +72,7 @@ public final class Steward implements AutoCloseable {
         this.gauges = gauges;
         handovers = new Handovers(self, copies, warmUps, config.timing().returnAfter());
         fitness = new Fitness(folder);
-        savedVersion = view.get().version();
+        saves = new Saves(self, view.get().version(), System::nanoTime);
     }
 
     public void start() {
@@ -148,7 +144,7 @@ public final class Steward implements AutoCloseable {
         }
         boolean choresDue = chores.passed();
         boolean news = catalog.version() != assignedVersion || confirmed != assignedConfirmed;
-        if (nextSave.passed() || (news && (savedVersion == 0 || hasNewDuties(catalog)))) {
+        if (saves.isDue(catalog, !copies.stored().isEmpty())) {
             save(catalog);
         }
         if (news || (choresDue && copies.anyFailed())) {
@@ -181,23 +177,11 @@ public final class Steward implements AutoCloseable {
         health = judge(catalog);
     }
 
-    /** Which copies to run is saved before they start. The rest can be learned again, and is saved at leisure. */
-    private boolean hasNewDuties(Catalog catalog) {
-        return catalog.shards().rows().values().stream()
-                .anyMatch(row ->
-                        row.stamp() > savedVersion && row.value().holders().contains(self));
-    }
-
     private void save(Catalog catalog) {
-        if (catalog.version() > savedVersion) {
-            nextSave = Deadline.after(SAVE_EVERY.plus(
-                    SAVE_LATER_PER_SERVER.multipliedBy(catalog.servers().rows().size())));
-            try {
-                folder.save(catalog);
-                savedVersion = catalog.version();
-            } catch (IOException e) {
-                LOG.warn("Could not save the catalog: {}", e.toString());
-            }
+        try {
+            saves.save(catalog, folder);
+        } catch (IOException e) {
+            LOG.warn("Could not save the catalog: {}", e.toString());
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
@@ -219,9 +220,7 @@ class RepairPlanTest {
     }
 
     private void edit(Consumer<Edit> change) {
-        Edit edit = new Edit(catalog);
-        change.accept(edit);
-        catalog = catalog.merge(edit.entry().delta());
+        catalog = Catalogs.edited(catalog, change);
     }
 
     private long distinct(Shard shard, Function<Server, String> trait) {

@@ -1,0 +1,67 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * When a server saves its view of the catalog. Which copies to run is saved before they start. The rest can be learned
+ * again, and is saved at leisure: each save writes the whole view, and all servers hear of a change at about the same
+ * time, so each picks a moment of its own.
+ */
+final class Saves {
+    private static final Duration AT_MOST_EVERY = Duration.ofSeconds(5);
+    private static final Duration SPREAD_PER_SERVER = Duration.ofMillis(25);
+    private static final int WIDER_WITHOUT_COPIES = 10;
+
+    private final String self;
+    private final LongSupplier clockNanos;
+    private long savedVersion;
+    private long seenVersion;
+    private boolean planned;
+    private long dueNanos;
+
+    Saves(String self, long savedVersion, LongSupplier clockNanos) {
+        this.self = self;
+        this.savedVersion = savedVersion;
+        this.clockNanos = clockNanos;
+        seenVersion = savedVersion;
+        dueNanos = clockNanos.getAsLong();
+    }
+
+    boolean isDue(Catalog catalog, boolean hasCopies) {
+        if (catalog.version() <= savedVersion) {
+            return false;
+        }
+        long now = clockNanos.getAsLong();
+        if (!planned) {
+            planned = true;
+            long servers = catalog.servers().rows().size();
+            Duration spread = SPREAD_PER_SERVER.multipliedBy(servers * (hasCopies ? 1 : WIDER_WITHOUT_COPIES));
+            dueNanos =
+                    now + Math.max(0, dueNanos - now) + Waiting.anyUpTo(spread).toNanos();
+        }
+        boolean news = catalog.version() > seenVersion;
+        seenVersion = catalog.version();
+        return now - dueNanos >= 0 || (news && (savedVersion == 0 || hasNewDuties(catalog)));
+    }
+
+    private boolean hasNewDuties(Catalog catalog) {
+        return catalog.shards().rows().values().stream()
+                .anyMatch(row ->
+                        row.stamp() > savedVersion && row.value().holders().contains(self));
+    }
+
+    /** Saves now, if there is anything to save. After a failure, another save falls due in time. */
+    void save(Catalog catalog, DataFolder folder) throws IOException {
+        if (catalog.version() > savedVersion) {
+            planned = false;
+            dueNanos = clockNanos.getAsLong() + AT_MOST_EVERY.toNanos();
+            folder.save(catalog);
+            savedVersion = catalog.version();
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tidelock.cluster.catalog;
+
+import dev.tidelock.cluster.Server;
+import java.util.function.Consumer;
+
+/** Catalogs for tests. */
+public final class Catalogs {
+    private Catalogs() {}
+
+    /** Servers s0, s1 and so on, which share one machine and hold no copies. */
+    public static Catalog crowd(int servers) {
+        return edited(Catalog.EMPTY, edit -> {
+            for (int i = 0; i < servers; i++) {
+                edit.put(new Enrolment(new Server("s" + i, "a", "m", "", "", "", 0.1), Enrolment.State.ACTIVE, 0));
+            }
+        });
+    }
+
+    public static Catalog edited(Catalog catalog, Consumer<Edit> change) {
+        Edit edit = new Edit(catalog);
+        change.accept(edit);
+        return catalog.merge(edit.entry().delta());
+    }
+}
