@@ -26,6 +26,9 @@ public interface Member extends Venue, AutoCloseable {
     /** Never blocks. */
     Health health();
 
+    /** Whether it has a copy of any shard or of the catalog. Never blocks. */
+    boolean holdsCopies();
+
     /** The figures of this server alone, at most a second old. Never blocks. */
     List<Reading> readings();
 

@@ -128,6 +128,11 @@ final class RunningMember implements Member {
     }
 
     @Override
+    public boolean holdsCopies() {
+        return !copies.stored().isEmpty();
+    }
+
+    @Override
     public List<Reading> readings() {
         return gauges.readings();
     }

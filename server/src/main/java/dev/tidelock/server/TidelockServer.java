@@ -114,6 +114,11 @@ public final class TidelockServer implements AutoCloseable {
         return member.stopped();
     }
 
+    /** False for a server in reserve, and for one that waits for its cluster to make its shards. */
+    public boolean holdsCopies() {
+        return member.holdsCopies();
+    }
+
     Member member() {
         return member;
     }

@@ -100,6 +100,11 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
+    public boolean holdsCopies() {
+        return true;
+    }
+
+    @Override
     public List<Reading> readings() {
         return List.of();
     }

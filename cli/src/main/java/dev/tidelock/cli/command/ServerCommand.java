@@ -1,6 +1,7 @@
 package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cli.memory.HeapSizer;
 import dev.tidelock.server.ServerConfig;
 import dev.tidelock.server.TidelockServer;
 import java.io.IOException;
@@ -45,7 +46,6 @@ final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--cores",
             paramLabel = "N",
-            defaultValue = "${sys:tidelock.cores:-0}",
             description = "Its share of the machine's cores, from which the machine's number of shards follows;"
                     + " 0 always gives it a shard. Default: from TIDELOCK_SERVERS_PER_MACHINE.")
     double cores;
@@ -105,6 +105,9 @@ final class ServerCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         TidelockServer server = start();
         Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+        if (Boolean.getBoolean("tidelock.heap.elastic")) {
+            HeapSizer.start(server::holdsCopies);
+        }
         Output.note("Stopping: " + server.stopped().join());
         return 0;
     }

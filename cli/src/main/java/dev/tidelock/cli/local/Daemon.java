@@ -89,6 +89,7 @@ final class Daemon {
                 .redirectOutput(Redirect.appendTo(log.toFile()));
         Installation.shareCodeWith(builder);
         builder.environment().putIfAbsent("TIDELOCK_SERVERS_PER_MACHINE", Integer.toString(serversOnMachine));
+        builder.environment().put("TIDELOCK_LOCAL_CLUSTER", "1");
         Process process = builder.start();
         child = Optional.of(process);
         pid = process.pid();

@@ -1,0 +1,88 @@
+# The JVM's flags for each command. bin/tidelock sources this.
+# shellcheck shell=bash disable=SC2034 # the launcher reads these variables
+
+common=(
+  -XX:+UseCompressedOops -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
+  --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED
+  -Xlog:disable '-Xlog:all=error,cds*=off,aot*=off:stderr' -Dio.netty.leakDetection.level=disabled
+  -Dstdout.encoding=UTF-8 -Dstderr.encoding=UTF-8 -Duser.language=en -Duser.country=US "-Dtidelock.home=${root:?}"
+)
+quick=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
+
+# Sets `flags` for the command $1. For a server that shares its machine it also sets `core_share`, and `crowded` if there
+# are eight or more with at most a core each.
+choose_flags() {
+  core_share='' crowded=''
+  case $1 in
+    server)
+      if [[ ! ${TIDELOCK_SERVERS_PER_MACHINE:=1} =~ ^[1-9][0-9]*$ ]]; then
+        echo "error: TIDELOCK_SERVERS_PER_MACHINE is '$TIDELOCK_SERVERS_PER_MACHINE', but must be a number from 1 up." >&2
+        exit 2
+      fi
+      throughput_flags "$TIDELOCK_SERVERS_PER_MACHINE" 50
+      ;;
+    bench | verify) throughput_flags 1 40 ;;
+    # The proxy keeps its data outside the heap, so a small young generation makes each pause very short.
+    proxy) flags=(-XX:+UseSerialGC -Xmx256m -Xmn16m -XX:MaxDirectMemorySize=8g) ;;
+    # The demo's servers end before optimised code could repay the cores that compiling it takes.
+    demo)
+      flags=("${quick[@]}")
+      export TIDELOCK_JAVA_OPTS="-XX:TieredStopAtLevel=1 ${TIDELOCK_JAVA_OPTS:-}"
+      ;;
+    *) flags=("${quick[@]}") ;;
+  esac
+}
+
+# For a long-running process that gets 1/$1 of the machine's cores and of $2 percent of its memory.
+throughput_flags() {
+  local sharers=$1 all_cores cores heap_millionths young_mb
+  all_cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+  cores=$(((all_cores + sharers - 1) / sharers))
+  heap_millionths=$(($2 * 10000 / sharers))
+  # A small young generation is used again and again. A large one is all fresh pages, which are slow in a VM. But with
+  # four cores a server can fill a small one before its items in flight have died, so it gets a share of 2,304 MB.
+  young_mb=$((48 * cores))
+  if ((cores >= 4 && young_mb < 2304 / sharers)); then young_mb=$((2304 / sharers)); fi
+  flags=(
+    -XX:+ExitOnOutOfMemoryError "-XX:MaxNewSize=$((young_mb > 768 ? 768 : young_mb))m"
+    "-XX:MaxRAMPercentage=${heap_millionths}.0e-4" "-XX:InitialRAMPercentage=$((heap_millionths / 4)).0e-4"
+    # Shallow inlining takes a third of the compiler's time, which a new or failed-over server spends beside its load.
+    -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:LoopOptsCount=8
+  )
+  if ((sharers > 1)); then
+    core_share=$((all_cores * 1000 / sharers))e-3
+    flags+=("-XX:ActiveProcessorCount=$((cores < 2 ? 2 : cores))" "-Dtidelock.machine.cores=$all_cores")
+  fi
+  if ((sharers >= 8 && cores == 1)); then
+    crowded=yes
+    crowd_flags
+  else
+    g1_flags
+    if [[ $OSTYPE == linux* ]]; then flags+=(-XX:+UseTransparentHugePages); fi
+  fi
+}
+
+g1_flags() {
+  flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:SurvivorRatio=6)
+  # Each change of the heap's size moves the young generation to fresh pages, and loading classes would cause one.
+  flags+=(-XX:GCTimeRatio=1 -XX:MetaspaceSize=128m)
+}
+
+crowd_flags() {
+  # A class-data archive that is moved to a random address is no longer shared between the JVMs.
+  flags+=(-XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0)
+  if [[ -n ${TIDELOCK_LOCAL_CLUSTER:-} ]]; then
+    # Each of these has a shard and less than a core, so collector and compiler threads cost more than they save.
+    flags+=("${quick[@]}" -XX:MaxTenuringThreshold=1)
+  else
+    # Most of these stay in reserve, and the few that work have the machine to themselves. So the heap starts small,
+    # and HeapSizer fits it to the server's lot.
+    g1_flags
+    flags+=(-XX:InitialHeapSize=32m -XX:MinHeapSize=8m -XX:MaxNewSize=96m -Dtidelock.heap.elastic=true)
+    # Code that only starts a server or reads the catalog is not worth the memory that compiling it takes.
+    flags+=(-XX:Tier3InvocationThreshold=1000 -XX:Tier3MinInvocationThreshold=500 -XX:Tier3CompileThreshold=10000)
+    # glibc keeps what the compiler has freed, and the more so the more arenas it has.
+    export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
+    flags+=(-XX:TrimNativeHeapInterval=20000)
+  fi
+}
