@@ -180,6 +180,11 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
+    public int pass(byte[] frame, int offset, long nowNanos) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Turn turn(long nowNanos) {
         throw new UnsupportedOperationException();
     }
