@@ -152,7 +152,9 @@ final class Offers {
                 Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
         if (!lane.end.kind().source()) {
             long known = Math.clamp(lane.offered, position, limit);
-            urgent |= limit < lane.offered || (limit > known && known - position < AMPLE_ROOM + (limit - position) / 2);
+            // More room may wait at its own fragment, but not again at each hop of a long route.
+            boolean mayWait = lane.end.piece.isOwn() && known - position >= AMPLE_ROOM + (limit - position) / 2;
+            urgent |= limit < lane.offered || (limit > known && !mayWait);
             routine &= limit == lane.offered;
             lane.offered = limit;
             return offer.setLimit(limit);
