@@ -74,6 +74,8 @@ crowd_flags() {
   if [[ -n ${TIDELOCK_LOCAL_CLUSTER:-} ]]; then
     # Each of these has a shard and less than a core, so collector and compiler threads cost more than they save.
     flags+=("${quick[@]}" -XX:MaxTenuringThreshold=1)
+    # With less, loading classes and compiling them cause full collections, each of which stops a busy server for 60 ms.
+    flags+=(-XX:MetaspaceSize=128m -XX:ReservedCodeCacheSize=240m)
   else
     # Most of these stay in reserve, and the few that work have the machine to themselves. So the heap starts small,
     # and HeapSizer fits it to the server's lot.

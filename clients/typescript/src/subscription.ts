@@ -5,14 +5,14 @@ import type { Taken } from "./values.js";
 import { type Caller, Operation } from "./window.js";
 
 const MIN_STOCK = 64;
-const TOO_SOON_MS = 200;
+const TOO_SOON_MS = 400;
 const TOO_LATE_MS = 5_000;
 
 /**
  * Keeps a reader's takes topped up while it is iterated.
  *
- * A port without a buffer fires only while takes are waiting, so the stock of takes doubles until half of it lasts a
- * fifth of a second, and shrinks when it lasts far longer. Items that are not yet handed over count as stock, so a
+ * A port without a buffer fires only while takes are waiting, so the stock of takes doubles until half of it lasts
+ * 400 ms, and shrinks when it lasts far longer. Items that are not yet handed over count as stock, so a
  * slow caller slows the takes.
  */
 export class Subscription implements AsyncIterator<Taken, undefined> {

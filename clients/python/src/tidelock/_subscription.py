@@ -1,7 +1,7 @@
 """Keeps a reader's takes topped up while it is iterated.
 
-A port without a buffer fires only while takes are waiting, so the stock of takes doubles until half of it lasts a
-fifth of a second, and shrinks when it lasts far longer. Items that are not yet handed over count as stock, so a slow
+A port without a buffer fires only while takes are waiting, so the stock of takes doubles until half of it lasts
+400 ms, and shrinks when it lasts far longer. Items that are not yet handed over count as stock, so a slow
 caller slows the takes.
 """
 
@@ -14,7 +14,7 @@ from tidelock._values import Completed
 from tidelock._window import NEVER, Operation, Promise
 
 _MIN_STOCK = 64
-_TOO_SOON_SECONDS = 0.2
+_TOO_SOON_SECONDS = 0.4
 _TOO_LATE_SECONDS = 5.0
 
 

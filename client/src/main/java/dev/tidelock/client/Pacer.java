@@ -10,6 +10,8 @@ final class Pacer {
     private static final long BUSY_GAP_NANOS = 2_000_000;
     /** Operations that come this close together earn the whole busy gap. */
     private static final double BUSY_INTERVAL_NANOS = 1_000_000;
+    /** A message with this many operations gains little from more, whatever the advice. */
+    private static final int AMPLE_OPERATIONS = 32;
     /** One long silence must not hide a busy spell for long. */
     private static final long LONGEST_SAMPLE_NANOS = 100_000_000;
 
@@ -37,7 +39,8 @@ final class Pacer {
             return 0;
         }
         double forRate = BUSY_GAP_NANOS * Math.min(1, BUSY_INTERVAL_NANOS / intervalNanos);
-        long gap = (long) Math.max(forRate, Math.min((double) advisedGapNanos, latencyNanos / 2));
+        double longest = Math.min(latencyNanos / 2, AMPLE_OPERATIONS * intervalNanos);
+        long gap = (long) Math.max(forRate, Math.min((double) advisedGapNanos, longest));
         return Math.max(0, sentAtNanos + gap - nowNanos);
     }
 }

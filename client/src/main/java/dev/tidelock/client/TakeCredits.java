@@ -4,13 +4,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how many takes a reader grants, in bulk: whenever half of its stock is used, it tops the stock up. A port
- * without a buffer fires only while takes are waiting, so the stock doubles until half of it lasts a fifth of a second,
- * and shrinks when it lasts far longer. {@link PortReader#subscribe} uses this. Not thread-safe.
+ * without a buffer fires only while takes are waiting, so the stock doubles until half of it lasts 400 ms,
+ * and shrinks when it lasts far longer. That half must cover two round trips of a cut region, since steps are planned one
+ * and a half ahead of their answers. {@link PortReader#subscribe} uses this. Not thread-safe.
  */
 public final class TakeCredits {
     private static final int MIN_STOCK = 64;
     private static final long AT_ONCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long TOO_SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long TOO_SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long TOO_LATE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final int maxStock;

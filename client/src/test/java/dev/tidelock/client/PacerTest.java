@@ -32,6 +32,16 @@ class PacerTest {
     }
 
     @Test
+    void adviceDoesNotHoldBackAMessageThatIsLargeAlready() {
+        for (int sentAtMillis = -99; sentAtMillis <= 0; sentAtMillis++) {
+            pacer.sent(8, nowNanos + sentAtMillis * MILLISECOND);
+            pacer.answered(90 * MILLISECOND, 15);
+        }
+
+        assertThat(pacer.delayNanos(true, nowNanos)).isBetween(4 * MILLISECOND, 5 * MILLISECOND);
+    }
+
+    @Test
     void aCallerThatWaitsForEachAnswerIsNeverDelayed() {
         assertThat(gapMillis(60, 15)).isPositive();
 

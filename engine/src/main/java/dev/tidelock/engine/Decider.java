@@ -21,7 +21,7 @@ final class Decider {
     /** Every hop pays for every round, so rounds on long routes are spaced, by a small part of the time that they take. */
     private static final int LONG_ROUTE_HOPS = 8;
 
-    private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(125);
+    private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(75);
     private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Region region;
