@@ -88,7 +88,7 @@ durations that has a fraction fails, and a named time zone is looked up in each 
 What held in gRPC: with a direct executor a stream's callbacks stay on its connection's thread and do not nest; `onReady` follows every
 fall below the threshold; exactly one of `onCancel` and `onComplete` is called; host names are checked; any write forgives a client's pings; a new
 channel has no back-off. The window bounds each stream but not a connection, whose own window refills by itself, so every paused stream may
-hold 2 MiB outside the heap.
+hold 2 MiB outside the heap. [Stream buffers](stream-buffers.md) has the bound on their sum.
 
 In SOFAJRaft, no wrong assumption was found in `apply`, `stepDown`, voting, `electSelf`, `TimeoutNow`, `AppendEntries`, or the log manager's
 handling of conflicts and snapshots. Two things to keep in mind: `stepDown` goes on

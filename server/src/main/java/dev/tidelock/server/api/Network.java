@@ -16,13 +16,18 @@ import java.util.concurrent.TimeUnit;
 public final class Network implements AutoCloseable {
     private static final int MOST_THREADS = 4;
 
+    private final int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS);
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS),
+            threadCount,
             new DefaultThreadFactory("tidelock-api"),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
     public EventLoopGroup threads() {
         return threads;
+    }
+
+    public int threadCount() {
+        return threadCount;
     }
 
     public Class<? extends ServerChannel> channelType() {

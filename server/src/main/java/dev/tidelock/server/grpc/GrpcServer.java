@@ -15,6 +15,8 @@ import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,11 +36,15 @@ public final class GrpcServer implements Closeable {
     // Finds a client that has vanished without closing, so that its takes stop waiting.
     private static final long KEEPALIVE_SECONDS = 10;
 
-    // It would print a stack trace for each client that speaks the wrong protocol. The field keeps the setting alive.
+    // They would print a stack trace for each client that speaks the wrong protocol, and for each stream that is reset
+    // with responses unsent. The fields keep the settings alive.
     private static final Logger CONNECTION_LOG = Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
+    private static final Logger STREAM_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
     static {
         CONNECTION_LOG.setLevel(Level.WARNING);
+        STREAM_LOG.setFilter(entry ->
+                !(entry.getThrown() instanceof Http2Exception cause && cause.error() == Http2Error.STREAM_CLOSED));
     }
 
     private final Server server;
@@ -58,13 +64,14 @@ public final class GrpcServer implements Closeable {
             throws IOException {
         var session = PortsGrpc.getSessionMethod();
         var budget = WaitingPuts.Budget.forHeap(Runtime.getRuntime().maxMemory());
+        var buffers = new CallBuffers(Runtime.getRuntime().maxMemory(), network.threadCount(), metrics);
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
                         session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
                                 .build(),
                         (call, headers) -> {
-                            var stream =
-                                    new PortStream(call, ports, metrics, new WaitingPuts(budget), network.current());
+                            var stream = new PortStream(
+                                    call, ports, metrics, new WaitingPuts(budget), buffers, network.current());
                             stream.start(() -> gatekeeper.admit(headers.get(AUTHORIZATION)));
                             return stream;
                         })
@@ -86,6 +93,7 @@ public final class GrpcServer implements Closeable {
                 .permitKeepAliveWithoutCalls(true)
                 .addService(portsService)
                 .addService(ServerInterceptors.intercept(adminService, adminService));
+        buffers.install(builder);
         if (credentials != null) {
             builder.sslContext(GrpcSslContexts.configure(credentials.tls()).build());
         }

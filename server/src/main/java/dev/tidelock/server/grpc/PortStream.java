@@ -39,6 +39,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final Ports ports;
     private final Metrics metrics;
     private final WaitingPuts waitingPuts;
+    private final CallBuffers buffers;
     private final EventExecutor thread;
     // Responses refer to values that the shard keeps anyway, so they cost little until they are encoded.
     private final ArrayDeque<Response> unsent = new ArrayDeque<>(2);
@@ -50,6 +51,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private long strideBytes;
     private boolean awaitingReader;
     private boolean awaitingMemory;
+    private boolean awaitingBuffers;
     private boolean ending;
     private boolean ended;
 
@@ -58,11 +60,13 @@ final class PortStream extends ServerCall.Listener<Request> {
             Ports ports,
             Metrics metrics,
             WaitingPuts waitingPuts,
+            CallBuffers buffers,
             EventExecutor thread) {
         this.call = call;
         this.ports = ports;
         this.metrics = metrics;
         this.waitingPuts = waitingPuts;
+        this.buffers = buffers;
         this.thread = thread;
     }
 
@@ -229,7 +233,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onReady() {
-        while (!ended && !unsent.isEmpty() && call.isReady()) {
+        while (!ended && !unsent.isEmpty() && call.isReady() && mayEncode(unsent.element())) {
             call.sendMessage(unsent.remove());
         }
         if (ended || !unsent.isEmpty()) {
@@ -246,6 +250,20 @@ final class PortStream extends ServerCall.Listener<Request> {
             stopHeartbeat();
             readNext();
         }
+    }
+
+    private boolean mayEncode(Response response) {
+        if (!awaitingBuffers && !buffers.admits(response.getSerializedSize())) {
+            awaitingBuffers = true;
+            var _ = thread.schedule(
+                    () -> {
+                        awaitingBuffers = false;
+                        onReady();
+                    },
+                    HEARTBEAT_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
+        return !awaitingBuffers;
     }
 
     @Override

@@ -28,6 +28,7 @@ public final class Metrics {
     private final Counter httpResponses = counter("http_responses", "HTTP responses sent.", "status");
     private final Counter redirects = counter("redirects", "Streams that were sent to another server.");
     private final Counter pauses = counter("stream_pauses", "Times that a stream was left unread.", "cause");
+    private final Counter shed = counter("streams_shed", "Stalled gRPC streams that were ended to free their buffers.");
     private final Gauge streams = Gauge.builder()
             .name(PREFIX + "streams")
             .help("Open gRPC streams to ports.")
@@ -84,6 +85,14 @@ public final class Metrics {
 
     public void pausedForReader() {
         pauses.labelValues("reader").inc();
+    }
+
+    public void watchStreamBuffers(Supplier<Number> bytes) {
+        gauge("stream_buffer_bytes", "Network buffers of gRPC clients, outside the heap.", bytes);
+    }
+
+    public void streamShed() {
+        shed.inc();
     }
 
     public void streamOpened() {

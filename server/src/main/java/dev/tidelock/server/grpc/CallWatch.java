@@ -1,0 +1,94 @@
+package dev.tidelock.server.grpc;
+
+import io.grpc.Context;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ServerCall;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Knows whether one call may be holding network buffers. Its connection's thread updates it, and any may ask. */
+final class CallWatch extends ServerStreamTracer {
+    private static final Context.Key<CallWatch> KEY = Context.key("watch");
+
+    private final Set<CallWatch> running;
+    private @Nullable ServerCall<?, ?> call;
+    private Context.@Nullable CancellableContext context;
+    private long requestsWanted;
+    private volatile boolean awaitsNextRequest;
+    private volatile long progressAtNanos = System.nanoTime();
+
+    /** It is in {@code running} from {@link #watch} until its call ends or is cancelled. */
+    CallWatch(Set<CallWatch> running) {
+        this.running = running;
+    }
+
+    /** That of the call that is starting on this thread. */
+    static CallWatch current() {
+        return KEY.get();
+    }
+
+    /** Returns the call for the service to use. */
+    <Q, A> ServerCall<Q, A> watch(ServerCall<Q, A> started) {
+        call = started;
+        running.add(this);
+        return new SimpleForwardingServerCall<>(started) {
+            @Override
+            public void request(int count) {
+                requestsWanted += count;
+                awaitsNextRequest = true;
+                super.request(count);
+            }
+
+            @Override
+            public void sendMessage(A response) {
+                super.sendMessage(response);
+                // Heartbeats, which always fit, must not count.
+                if (!isReady()) {
+                    progressAtNanos = System.nanoTime();
+                }
+            }
+        };
+    }
+
+    /** The server is not reading, a request has partly arrived, or the client is not reading. */
+    boolean isStalled() {
+        return !awaitsNextRequest || !Objects.requireNonNull(call).isReady();
+    }
+
+    /** When a request last began to arrive, or a response last filled the buffer. */
+    long progressAtNanos() {
+        return progressAtNanos;
+    }
+
+    /** A close would queue behind the unread responses. gRPC resets a stream only for a context that has timed out. */
+    void cancel() {
+        running.remove(this);
+        Objects.requireNonNull(context).cancel(new TimeoutException("stalled while the server's buffers were full"));
+    }
+
+    @Override
+    public Context filterContext(Context base) {
+        context = base.withValue(KEY, this).withCancellation();
+        return context;
+    }
+
+    @Override
+    public void inboundMessage(int number) {
+        awaitsNextRequest = false;
+        progressAtNanos = System.nanoTime();
+    }
+
+    @Override
+    public void inboundMessageRead(int number, long wireBytes, long uncompressedBytes) {
+        awaitsNextRequest = --requestsWanted > 0;
+    }
+
+    @Override
+    public void streamClosed(Status status) {
+        running.remove(this);
+    }
+}
