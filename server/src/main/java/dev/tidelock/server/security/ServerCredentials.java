@@ -35,7 +35,10 @@ public record ServerCredentials(Path directory) {
 
     /** The settings of a listener for clients, who show a token and no certificate. */
     public SslContextBuilder tls() throws IOException {
-        return TlsIdentity.read(certificate(), key()).forServer();
+        // No certificate is ever checked against it. Given none, Netty would load all of the JDK's authorities.
+        return TlsIdentity.read(certificate(), key())
+                .forServer()
+                .trustManager(authorityCertificate().toFile());
     }
 
     /** Checks that the files are there, and that clients who are sent to {@code host} will accept the certificate. */
