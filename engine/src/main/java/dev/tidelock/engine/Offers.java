@@ -23,11 +23,8 @@ final class Offers {
     private final List<Integer> withdrawn = new ArrayList<>(0);
     private boolean complete;
 
-    /** Whether the offer being made may enable a step. One that only confirms what steps have used can wait. */
-    private boolean urgent;
-
-    /** Whether it only says how far a decider has got with ends that it still holds, which nobody else can use. */
-    private boolean routine;
+    /** Of the offer being made. One that may enable a step goes at once, and one that confirms what steps used can wait. */
+    private Urgency urgency = Urgency.NOW;
 
     Offers(Region region) {
         this.region = region;
@@ -73,8 +70,7 @@ final class Offers {
         int parent = region.tree.parent();
         Messages.Offer.Builder offer =
                 Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
-        urgent = complete || !withdrawn.isEmpty();
-        routine = true;
+        urgency = complete || !withdrawn.isEmpty() ? Urgency.NOW : Urgency.EVENTUALLY;
         for (Piece piece : region.subtree.pieces()) {
             if (!piece.offered && parent != Tree.NO_PARENT) {
                 offer.addSketches(
@@ -95,14 +91,13 @@ final class Offers {
         complete = false;
         if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
             region.tree.tell();
-            Urgency urgency = urgent ? Urgency.NOW : routine ? Urgency.EVENTUALLY : Urgency.SOON;
             region.sendAlong(List.of(parent), Messages.Message.newBuilder().setOffer(offer), urgency);
         }
     }
 
     private void reportWhole(Piece piece) {
         piece.offered = true;
-        urgent = true;
+        hurry(Urgency.NOW);
         for (LiveEnd end : piece.ends) {
             end.contentUnreported = true;
             report(end);
@@ -122,11 +117,16 @@ final class Offers {
                 .setBlocked(end.isBlocked())
                 .setCertain(end.isCertain())
                 .setBusy(end.busy);
-        urgent |= end.offeredBlocked != offer.getBlocked();
+        if (end.offeredBlocked != offer.getBlocked()) {
+            hurry(Urgency.NOW);
+        }
         end.offeredBlocked = offer.getBlocked();
         end.busy = false;
         Chain owner = end.knownOwner();
-        routine &= owner != null && owner.equals(end.reportedOwner) && !offer.getBusy() && end.reasons == 0;
+        // How far a decider has got with an end that it still holds matters to nobody else.
+        if (owner == null || !owner.equals(end.reportedOwner) || offer.getBusy() || end.reasons > 0) {
+            hurry(Urgency.SOON);
+        }
         end.reportedOwner = owner;
         if (owner != null) {
             offer.setOwnerShard(owner.shard()).setOwnerTerm(owner.term());
@@ -134,7 +134,7 @@ final class Offers {
         if (end.kind() == End.Kind.CELL && end.contentUnreported) {
             end.contentUnreported = false;
             offer.setContentChanged(true);
-            urgent = true;
+            hurry(Urgency.NOW);
             Value content = end.settledContent();
             if (content != null) {
                 offer.setContent(Wire.item(content));
@@ -152,10 +152,11 @@ final class Offers {
                 Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
         if (!lane.end.kind().source()) {
             long known = Math.clamp(lane.offered, position, limit);
-            // More room may wait at its own fragment, but not again at each hop of a long route.
-            boolean mayWait = lane.end.piece.isOwn() && known - position >= AMPLE_ROOM + (limit - position) / 2;
-            urgent |= limit < lane.offered || (limit > known && !mayWait);
-            routine &= limit == lane.offered;
+            if (limit < lane.offered) {
+                hurry(Urgency.NOW);
+            } else if (limit > known) {
+                hurry(urgencyOfMoreRoom(lane.end, known - position, limit - position));
+            }
             lane.offered = limit;
             return offer.setLimit(limit);
         }
@@ -164,8 +165,22 @@ final class Offers {
                 && Windows.admits(next - position, lane.item(next), BYTES_PER_LANE)) {
             offer.addItems(Wire.item(lane.item(next++)));
         }
-        urgent |= offer.getItemsCount() > 0;
+        if (offer.getItemsCount() > 0) {
+            hurry(Urgency.NOW);
+        }
         lane.offered = next;
         return offer.setLimit(next);
+    }
+
+    /** While the parent knows of plenty, the news may wait at its own fragment, but not again at each hop. */
+    private static Urgency urgencyOfMoreRoom(LiveEnd end, long knownRoom, long room) {
+        if (end.piece.isOwn()) {
+            return knownRoom < AMPLE_ROOM + room / 2 ? Urgency.NOW : Urgency.SOON;
+        }
+        return knownRoom < AMPLE_ROOM ? Urgency.NOW : Urgency.SHORTLY;
+    }
+
+    private void hurry(Urgency needed) {
+        urgency = urgency.atLeast(needed);
     }
 }

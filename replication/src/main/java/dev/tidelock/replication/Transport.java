@@ -60,6 +60,9 @@ public interface Transport extends AutoCloseable {
     /** Sends a message, dialling first if need be. It is dropped if the server cannot be reached. */
     void send(String serverId, int channel, byte[] message);
 
+    /** As {@link #send}, but a handler that relays a message may write it before it returns, without company. */
+    void sendAtOnce(String serverId, int channel, byte[] message);
+
     /**
      * Sends a request once. The result completes on a network thread, and fails with a {@link
      * java.util.concurrent.TimeoutException}, or an {@link IOException} if the connection or the handler failed.

@@ -122,6 +122,24 @@ class TransportTest {
     }
 
     @Test
+    void aMessageSentAtOnceKeepsItsPlaceAmongOthers() throws IOException {
+        Transport a = start("a");
+        Transport b = start("b");
+        List<Byte> received = new CopyOnWriteArrayList<>();
+        a.onMessage(1, (_, message) -> received.add(message[0]));
+        b.onMessage(1, (from, message) -> {
+            b.send(from, 1, new byte[] {1});
+            b.sendAtOnce(from, 1, message);
+        });
+        assertAnswers(a, "b");
+
+        a.send("b", 1, new byte[] {2});
+        a.send("b", 1, new byte[] {3});
+
+        eventually(() -> assertThat(received).containsExactly((byte) 1, (byte) 2, (byte) 1, (byte) 3));
+    }
+
+    @Test
     void aSmallMessageOvertakesAHugeOneOnAnotherChannel() throws IOException {
         Transport a = start("a");
         Transport b = start("b");

@@ -187,7 +187,7 @@ public final class Copy {
 
         @Override
         public void pass(long term, int toShard, byte[] message) {
-            context.frames().address(shard, term, toShard, message);
+            context.frames().pass(shard, term, toShard, message);
         }
     }
 }

@@ -27,18 +27,28 @@ final class Frames {
     void send(int fromShard, long term, Turn.Frame frame) {
         ByteBuffer message = ByteBuffer.allocate(HEADER_BYTES + frame.bytes().size());
         frame.bytes().copyTo(message.position(HEADER_BYTES));
-        address(fromShard, term, frame.shard(), message.array());
+        String server = address(fromShard, term, frame.shard(), message.array());
+        if (server != null) {
+            transport.send(server, Channels.FRAMES, message.array());
+        }
     }
 
-    /** Writes the header of a message that has its frame already, and sends it. */
-    void address(int fromShard, long term, int toShard, byte[] message) {
+    /** Sends on a message that was received, and whose frame the engine has rewritten in place. */
+    void pass(int fromShard, long term, int toShard, byte[] message) {
+        String server = address(fromShard, term, toShard, message);
+        if (server != null) {
+            transport.sendAtOnce(server, Channels.FRAMES, message);
+        }
+    }
+
+    /** Writes the message's header, and returns the server to send it to, if one is known. */
+    private @Nullable String address(int fromShard, long term, int toShard, byte[] message) {
+        ByteBuffer.wrap(message).putInt(toShard).putInt(fromShard).putLong(term);
         String server = leaders.bestGuess(toShard);
         if (server == null) {
             tally.framesDropped.increment();
-            return;
         }
-        ByteBuffer.wrap(message).putInt(toShard).putInt(fromShard).putLong(term);
-        transport.send(server, Channels.FRAMES, message);
+        return server;
     }
 
     private void receive(String from, byte[] message) {

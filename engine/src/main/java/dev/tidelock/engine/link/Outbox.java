@@ -3,7 +3,6 @@ package dev.tidelock.engine.link;
 import dev.tidelock.engine.proto.Messages;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -17,8 +16,7 @@ final class Outbox {
     /** A parcel is one more frame, which it must make up for at the relays. */
     private static final int PARCEL_HOPS = 3;
 
-    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final long HEARTBEAT_NANOS = Urgency.EVENTUALLY.waitNanos;
 
     private final List<Messages.Message> all = new ArrayList<>();
     private final List<Messages.Message> near = new ArrayList<>();
@@ -63,7 +61,7 @@ final class Outbox {
     /** Hands over the frames that are due, each with its way if it is a parcel. */
     void flush(long nowNanos, BiConsumer<List<Messages.Message>, List<Integer>> send) {
         if (nearUrgency != Urgency.NOW && holdsParcel()) {
-            parcelDueNanos = sooner(parcelDueNanos, farUrgency, nowNanos);
+            parcelDueNanos = Math.min(parcelDueNanos, nowNanos + farUrgency.waitNanos);
             if (dueNanos() <= nowNanos) {
                 split(far, farWay, send);
                 clearFar();
@@ -72,7 +70,7 @@ final class Outbox {
                 sentParcel(nowNanos);
             }
         }
-        frameDueNanos = sooner(frameDueNanos, nearUrgency, nowNanos);
+        frameDueNanos = Math.min(frameDueNanos, nowNanos + nearUrgency.waitNanos);
         if (frameDueNanos <= nowNanos) {
             split(all, List.of(), send);
             clear(nowNanos + HEARTBEAT_NANOS);
@@ -91,12 +89,6 @@ final class Outbox {
         far.clear();
         farUrgency = Urgency.EVENTUALLY;
         parcelDueNanos = Long.MAX_VALUE;
-    }
-
-    private static long sooner(long dueNanos, Urgency urgency, long nowNanos) {
-        return urgency == Urgency.EVENTUALLY
-                ? dueNanos
-                : Math.min(dueNanos, urgency == Urgency.NOW ? nowNanos : nowNanos + LINGER_NANOS);
     }
 
     /** Makes at least one frame. */

@@ -46,8 +46,9 @@ final class AcceptedConnection extends Connection {
             peer = transport.peer(hello.serverId());
             peer.accepted(this, context.channel(), hello);
         }
-        Peer sender = peer;
-        reader.read(input, frame -> sender.deliver(this, frame));
+        for (Frame frame = reader.next(input); frame != null; frame = reader.next(input)) {
+            peer.deliver(this, frame);
+        }
         if (!receiptDue) {
             receiptDue = true;
             heardNanos = System.nanoTime();

@@ -98,7 +98,9 @@ abstract class Connection extends ByteToMessageDecoder {
     final void explain(Throwable cause) {
         if (failure == null) {
             Throwable root = Throwables.getRootCause(cause);
-            failure = Objects.requireNonNullElse(root.getMessage(), "the connection closed");
+            // Native sockets begin with the system call and its error number.
+            failure = Objects.requireNonNullElse(root.getMessage(), "the connection closed")
+                    .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tidelock.replication.transport;
 import dev.tidelock.replication.Transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one connection's chunks together again, copying each byte once. */
@@ -25,8 +24,9 @@ final class FrameReader {
         }
     }
 
-    /** Consumes everything but an incomplete header. */
-    void read(ByteBuf input, Consumer<Frame> receiver) throws IOException {
+    /** The next whole frame; or null, once it has consumed everything but an incomplete header. */
+    @Nullable
+    Frame next(ByteBuf input) throws IOException {
         while (current != null ? input.isReadable() : input.readableBytes() >= Frame.CHUNK_HEADER_BYTES) {
             Partial partial = current != null ? current : readHeader(input);
             int length = Math.min(leftOfChunk, input.readableBytes());
@@ -36,9 +36,10 @@ final class FrameReader {
             current = leftOfChunk > 0 ? partial : null;
             if (partial.missing() == 0) {
                 byChannel[partial.frame.channel()] = null;
-                receiver.accept(partial.frame);
+                return partial.frame;
             }
         }
+        return null;
     }
 
     private Partial readHeader(ByteBuf input) throws IOException {

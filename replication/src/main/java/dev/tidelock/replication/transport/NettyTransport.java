@@ -15,9 +15,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,7 +35,6 @@ import org.slf4j.LoggerFactory;
 /** The transport over TCP. A server sends, replies included, only on connections that it dialled itself. */
 public final class NettyTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
-    private static final int MAX_THREADS = 4;
 
     private final String serverId;
     private final String address;
@@ -56,9 +52,7 @@ public final class NettyTransport implements Transport {
         clusterId = options.clusterId();
         MutualTls tls = options.tls() == null ? null : MutualTls.load(options.tls());
         dialler = new Dialler(options, tls);
-        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS);
-        loops = new MultiThreadIoEventLoopGroup(
-                threads, new DefaultThreadFactory("peer-io", true), NioIoHandler.newFactory());
+        loops = Sockets.newThreads(new DefaultThreadFactory("peer-io", true));
         Channel listener = listen(options.listen(), tls);
         int port = ((InetSocketAddress) listener.localAddress()).getPort();
         address = Objects.requireNonNullElse(
@@ -70,7 +64,7 @@ public final class NettyTransport implements Transport {
     private Channel listen(InetSocketAddress at, @Nullable MutualTls tls) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
-                .channel(NioServerSocketChannel.class)
+                .channel(Sockets.listening())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.TCP_NODELAY, true)
@@ -150,6 +144,12 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
+    public void sendAtOnce(String serverId, int channel, byte[] message) {
+        check(channel, message);
+        peer(serverId).sendAtOnce(new Frame(channel, Frame.Kind.MESSAGE, 0, message));
+    }
+
+    @Override
     public CompletableFuture<byte[]> request(String serverId, int channel, byte[] request, Duration timeout) {
         check(channel, request);
         Peer peer = peer(serverId);
@@ -202,7 +202,8 @@ public final class NettyTransport implements Transport {
     }
 
     Peer peer(String id) {
-        return peers.computeIfAbsent(id, _ -> new Peer(this, id, loops.next()));
+        Peer known = peers.get(id);
+        return known != null ? known : peers.computeIfAbsent(id, _ -> new Peer(this, id, loops.next()));
     }
 
     void dial(String address, EventLoop loop, DialledConnection connection) {

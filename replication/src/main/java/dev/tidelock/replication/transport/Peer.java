@@ -27,6 +27,7 @@ final class Peer implements DialledConnection.Listener {
     private final EventLoop loop;
     private final Queue<Frame> submitted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainDue = new AtomicBoolean();
+    private final Runnable drain = this::drain;
     private volatile @Nullable String bookAddress;
     private volatile @Nullable String ownAddress;
     private volatile long latestRequestFromPeer;
@@ -71,7 +72,16 @@ final class Peer implements DialledConnection.Listener {
     void send(Frame frame) {
         submitted.add(frame);
         if (drainDue.compareAndSet(false, true)) {
-            onLoop(this::drain);
+            onLoop(drain);
+        }
+    }
+
+    void sendAtOnce(Frame frame) {
+        if (loop.inEventLoop() && dialled != null) {
+            submitted.add(frame);
+            drain();
+        } else {
+            send(frame);
         }
     }
 
