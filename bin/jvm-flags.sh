@@ -58,6 +58,8 @@ throughput_flags() {
     crowd_flags
   else
     g1_flags
+    # What outlives two collections stays for good. A quiet server would copy it in each pause for minutes.
+    flags+=(-XX:MaxTenuringThreshold=2)
     if [[ $OSTYPE == linux* ]]; then flags+=(-XX:+UseTransparentHugePages); fi
   fi
 }
