@@ -60,24 +60,3 @@ On one quiet 32-core machine at 120,000, with switches on 7cebc27. Each cell has
 | Frames pass between records | 124, 78, 82 | 5.4, 5.5 |
 | And readers' answers wait 20 ms (kept) | 87, 75, 75 | 4.8, 4.9 |
 | And the follower waits 15 ms | 88, 77, 75 | 4.6, 4.7 |
-
-## The corridor
-
-On 41 machines at 10,000 a second. The floor is 77 to 85 ms: 73 and 80 for an echo over the 40 hops in two measurements, and 4 to 5 for a commit.
-
-| Design | Commit | p50 | p99 |
-|---|---|---|---|
-| Two commits a round; every vote and decision in a frame of its own | c5683dc, on other machines | 157 | 193 |
-| Early votes; frames pass between records; near votes and decisions ride along; rounds of 64 KiB | c93abe6 | 146 | 191 |
-| The same, in the alternating run of the next rows | | 134 | 167 |
-| Thin rounds: every 4 ms, 2 ms, 1 ms, 0.4 ms | c93abe6 with shorter gaps | 114, 112, 116, 118 | 155, 150, 161, 165 |
-
-Thin rounds help because a tunnel passes small packets sooner, and a busy core wakes sooner: the echo took 87 ms with 33 KB and 53 ms with 6 KB
-back to back. But they need clients to send every 2 to 4 ms, which cost Quaymark a fifth of its p99 above, and they still miss, so they were not kept.
-The 40 ms between median and p99 were not traced. Collections and compilation in 41 processes that a put passes twice are the guess.
-
-Sending shares straight to the four readers would take two hops instead of 80. It was not built, since messages are to go between neighbours only.
-
-On one machine with 41 servers, a relay's frames fell from 30,800 to 12,700 in a run with a2c26fb. At 30,000 a second a backlog then crossed
-each hop whole, in frames of 1 MiB. With 64 KiB (902d4ae) the median was still 2 s; with a young generation of 96 MB instead, 4.5 s; and with both,
-87 ms. Those were single runs on a machine at a load of 90 to 120.
