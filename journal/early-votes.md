@@ -54,4 +54,5 @@ fault for it, a leader that runs far ahead of its log and falls, and seven more 
 The first version raised the record and frame versions outright, on the guess that servers are upgraded together. The manual says one at
 a time, and an old follower would have refused every record. Since f234223 each server reports the format that it reads. Three servers were
 upgraded from 202b31a in turn under `handoff-cut` at 500 a second: no vote was early until the last was back, the longest wait was 313 ms, and
-there was no violation. That was done by hand, and no test repeats it.
+there was no violation. That was done by hand. `RollingUpgradeTest` repeats it with today's code compiled to read only version 1, so it covers
+the gate and the records, but not the old release's frames or catalog rows.

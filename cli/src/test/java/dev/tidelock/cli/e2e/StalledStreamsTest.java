@@ -20,9 +20,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +73,7 @@ class StalledStreamsTest {
         }
         stalled.clear();
         assertThat(cluster.log("s1")).doesNotContain("\tat ");
-        await().atMost(Cli.PATIENCE).until(() -> metric("stream_buffer_bytes"), bytes -> bytes < 1 << 20);
+        await().atMost(Cli.PATIENCE).until(() -> cluster.metric("s1", "stream_buffer_bytes"), bytes -> bytes < 1 << 20);
     }
 
     @AfterAll
@@ -136,25 +133,14 @@ class StalledStreamsTest {
     }
 
     private void assertThatTheServerShedsAndServes(String port, List<Request> requests) throws IOException {
-        double shedBefore = metric("streams_shed_total");
+        double shedBefore = cluster.metric("s1", "streams_shed_total");
         for (int i = 0; i < STREAMS; i++) {
             stall(port, "stalled-" + i, requests);
         }
         await().atMost(Cli.PATIENCE)
-                .until(() -> metric("streams_shed_total"), shed -> shed >= shedBefore + STREAMS / 4.0);
+                .until(() -> cluster.metric("s1", "streams_shed_total"), shed -> shed >= shedBefore + STREAMS / 4.0);
         assertThat(cli.ok("take", "latest/out", "--timeout=1m").lines().equals(List.of(LARGE)))
                 .as("a new reader gets the large item")
                 .isTrue();
-    }
-
-    private double metric(String name) throws IOException {
-        try (InputStream page =
-                URI.create(cluster.server("s1").http() + "/metrics").toURL().openStream()) {
-            return new String(page.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("tidelock_" + name + " "))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
-                    .sum();
-        }
     }
 }

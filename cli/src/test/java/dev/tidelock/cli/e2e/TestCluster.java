@@ -15,10 +15,12 @@ import dev.tidelock.client.Tidelock;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Json;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,6 +109,18 @@ public final class TestCluster implements AutoCloseable {
                 .build();
         HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
         return new Reply(response.statusCode(), Cli.json(response.body()));
+    }
+
+    /** A metric without labels, named without its prefix. One that the server does not show yet is 0. */
+    public double metric(String server, String name) throws IOException {
+        try (InputStream page =
+                URI.create(server(server).http() + "/metrics").toURL().openStream()) {
+            return new String(page.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("tidelock_" + name + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                    .sum();
+        }
     }
 
     public Status.Reply status() throws IOException {
