@@ -17,6 +17,8 @@ import org.HdrHistogram.Histogram;
 
 /** Turns results into the report. */
 final class Reporter {
+    static final int HELD_P99_MILLIS = 100;
+
     private static final int MAX_FINDINGS = 20;
 
     private final Results results;
@@ -137,11 +139,14 @@ final class Reporter {
     private List<String> misses(ObjectNode report) {
         Tally tally = sum(IntStream.range(0, load.size()).boxed().toList());
         List<String> misses = new ArrayList<>();
-        if (tally.puts == 0 || tally.openLoopPuts < 0.99 * tally.openLoopDue) {
-            misses.add("under 99% of the puts that fell due completed");
+        if (tally.puts == 0) {
+            misses.add("no put completed");
+        } else if (tally.openLoopPuts < 0.99 * tally.openLoopDue) {
+            misses.add("under 99% of the puts that fell due completed: " + tally.openLoopPuts + " of "
+                    + tally.openLoopDue);
         }
         List.of(
-                        Map.entry("p99Ms", 100),
+                        Map.entry("p99Ms", HELD_P99_MILLIS),
                         Map.entry("deliveryP99Ms", 200),
                         Map.entry("worstClientP99Ms", 250),
                         Map.entry("refused", 0),

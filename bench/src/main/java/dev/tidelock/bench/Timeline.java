@@ -3,6 +3,7 @@ package dev.tidelock.bench;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 
 /** The clock of a run: nanoseconds since its warm-up began. It never steps, and all processes start it together. */
 final class Timeline {
@@ -25,6 +26,12 @@ final class Timeline {
 
     boolean isMeasured(long nanos) {
         return nanos >= measureFrom && nanos < stopAt;
+    }
+
+    /** A put that falls due just before the end gets as long as any other. At low rates one put is over 1% of all. */
+    boolean keptUp(long dueNanos, long completedNanos) {
+        return isMeasured(dueNanos)
+                && completedNanos < stopAt + TimeUnit.MILLISECONDS.toNanos(Reporter.HELD_P99_MILLIS);
     }
 
     long toEpochNanos(long nanos) {

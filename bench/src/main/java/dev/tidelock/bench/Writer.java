@@ -83,9 +83,7 @@ final class Writer {
     void report() {
         tally.worstClientP99 = tally.putWaits.getValueAtPercentile(99);
         tally.completionsByPort.put(port.port(), tally.puts);
-        if (member.putsPerSecond() > 0) {
-            tally.openLoopPuts = tally.puts;
-        } else if (member.entry().role() == Workload.Role.PUT) {
+        if (member.putsPerSecond() == 0 && member.entry().role() == Workload.Role.PUT) {
             tally.fewest = tally.puts;
             tally.most = tally.puts;
         }
@@ -156,6 +154,9 @@ final class Writer {
             stage.progress().put(waitedMicros);
             if (timeline.isMeasured(dueNanos)) {
                 tally.putWaits.recordValue(waitedMicros);
+            }
+            if (member.putsPerSecond() > 0 && timeline.keptUp(dueNanos, nowNanos)) {
+                tally.openLoopPuts++;
             }
             if (timeline.isMeasured(nowNanos)) {
                 tally.puts++;

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import dev.tidelock.model.Json;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -52,6 +54,18 @@ class MeasuresTest {
         one.merge(other.registers());
 
         assertThat(one.estimate()).isCloseTo(steps, withinPercentage(1.5));
+    }
+
+    @Test
+    void aPutInFlightAtTheEndHasKeptUpUnlessItIsLate() {
+        Timeline timeline = new Timeline(Instant.now(), Duration.ofSeconds(1), Duration.ofSeconds(4));
+        long millis = 1_000_000;
+
+        assertThat(timeline.keptUp(4_990 * millis, 5_030 * millis)).isTrue();
+        assertThat(timeline.keptUp(4_990 * millis, 5_130 * millis)).isFalse();
+        assertThat(timeline.keptUp(990 * millis, 1_030 * millis))
+                .as("a put of the warm-up")
+                .isFalse();
     }
 
     @Test
