@@ -48,7 +48,7 @@ public interface Leadership {
     Runnable onEnd(Runnable action);
 
     /**
-     * Tells the listener, on any thread, of each server to which a handover is being prepared.
+     * Tells the listener, on any thread, of each server that may soon take over.
      *
      * @return what withdraws the listener
      */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * What a group replicates. Calls come one at a time, in order with the group's {@link Group.Completion}s, on the
@@ -34,6 +35,14 @@ public interface StateMachine {
      * were outstanding may yet be applied, or never.
      */
     void steppedDown();
+
+    /**
+     * This copy leads, but has not heard from a majority for so long that another may soon take over. Unlike the other
+     * methods it runs beside the apply thread, and it must not block.
+     *
+     * @param others the other members, the likeliest successor first
+     */
+    default void mayBeReplaced(List<String> others) {}
 
     /** State that later records do not change. */
     @FunctionalInterface

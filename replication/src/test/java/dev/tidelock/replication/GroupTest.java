@@ -130,6 +130,7 @@ class GroupTest extends ClusterTest {
         Server deaf = cluster.leader();
         cluster.proxy.cut((_, to) -> to.equals(deaf.id()));
         eventually(() -> assertThat(cluster.leader()).isNotSameAs(deaf));
+        assertThat(deaf.ledger().successors()).containsExactlyInAnyOrderElementsOf(cluster.others(deaf.id()));
         cluster.commit(10);
         cluster.proxy.heal();
         cluster.assertAllAgree();

@@ -12,6 +12,7 @@ import java.util.List;
 final class Ledger implements StateMachine {
     private final List<Long> numbers = new ArrayList<>();
     private final List<Long> termsLed = new ArrayList<>();
+    private volatile List<String> successors = List.of();
     private long leadingTerm;
     private int restores;
     private volatile int paddingBytes;
@@ -80,6 +81,16 @@ final class Ledger implements StateMachine {
     public synchronized void becameLeader(long term) {
         termsLed.add(term);
         leadingTerm = term;
+    }
+
+    @Override
+    public void mayBeReplaced(List<String> others) {
+        successors = others;
+    }
+
+    /** Those that it was last warned of. */
+    List<String> successors() {
+        return successors;
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.tidelock.replication.StateMachine;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +165,19 @@ public final class Copy {
             deposed();
             if (last != null) {
                 last.end();
+            }
+        }
+
+        /** The clients would otherwise begin to shake hands only when they are turned away. */
+        @Override
+        public void mayEnd(List<String> others) {
+            EngineHost current = host();
+            if (current != null) {
+                // A client asks the one that it heard of last.
+                others.reversed().stream()
+                        .map(context.view().get()::server)
+                        .filter(Objects::nonNull)
+                        .forEach(current::announceSuccessor);
             }
         }
 

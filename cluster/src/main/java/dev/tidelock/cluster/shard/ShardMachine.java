@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -29,6 +30,9 @@ final class ShardMachine implements StateMachine {
         void began(long term, Engine engine, Map<String, Long> fences);
 
         void ended();
+
+        /** See {@link StateMachine#mayBeReplaced}, also for the thread. */
+        void mayEnd(List<String> others);
     }
 
     private final Leading leading;
@@ -124,6 +128,11 @@ final class ShardMachine implements StateMachine {
     @Override
     public synchronized void becameLeader(long term) {
         leading.began(term, state.lead(term, EngineHost.nowNanos()), fences);
+    }
+
+    @Override
+    public void mayBeReplaced(List<String> others) {
+        leading.mayEnd(others);
     }
 
     @Override

@@ -40,8 +40,9 @@ final class Run {
     final Resting resting;
     final Receiver receiver;
     private final Plan plan;
+    private final StateMachine machine;
     private volatile boolean stopping;
-    private boolean lastChanceGiven;
+    private int looksWithoutMajority;
     private CompletableFuture<Void> campaign = CompletableFuture.completedFuture(null);
 
     /**
@@ -64,6 +65,7 @@ final class Run {
         this.wire = wire;
         this.options = options;
         this.plan = plan;
+        this.machine = machine;
         this.store = store;
         this.health = health;
         timeoutNanos = options.electionTimeout().toNanos();
@@ -131,7 +133,7 @@ final class Run {
         if (node.leads()) {
             return watchLeadership();
         }
-        lastChanceGiven = false;
+        looksWithoutMajority = 0;
         long waitNanos = elections.nanosUntilCampaign();
         String loss = elections.takeLoss();
         if (loss != null) {
@@ -157,22 +159,36 @@ final class Run {
 
     /**
      * A leader resigns when it stops hearing replies. The library goes by when the requests were sent, and so resigns
-     * whenever load makes replies late. With the last chance, it resigns about when a successor can have been elected:
-     * its clients look elsewhere only then.
+     * whenever load makes replies late. It looks three times: the second look warns the state machine, and the third
+     * comes about when a successor can have been elected.
      */
     private long watchLeadership() {
         long patienceNanos = elections.patienceNanos();
-        long leftNanos = patienceNanos * 4 / 5 - progress.majoritySilentNanos(wire.self(), node.members());
         if (store.logAdapter.stalledNanos() > STALLED_DISK_TIMEOUTS * patienceNanos) {
             node.follow(node.term(), "its disk has stalled");
-        } else if (leftNanos <= 0 && lastChanceGiven) {
-            node.follow(node.term(), "no majority answers");
-            // At once, because its pre-vote is how followers that still hear it learn that it has resigned.
-            campaign = Workers.run(node::campaign);
+            return timeoutNanos / 5;
         }
-        // If it was this process that stood still, the replies are about to come.
-        lastChanceGiven = leftNanos <= 0;
-        return lastChanceGiven ? timeoutNanos * 2 / 5 : leftNanos;
+        Members members = node.members();
+        long silentNanos = progress.majoritySilentNanos(wire.self(), members);
+        long leftNanos = patienceNanos * 4 / 5 - timeoutNanos / 5 - silentNanos;
+        if (leftNanos > 0) {
+            looksWithoutMajority = 0;
+            return leftNanos;
+        }
+        looksWithoutMajority++;
+        if (looksWithoutMajority == 1) {
+            // If it was this process that stood still, the replies are about to come.
+            return timeoutNanos / 10;
+        } else if (looksWithoutMajority == 2) {
+            // Members are sorted, and of two candidates the one with the greater id gives way.
+            machine.mayBeReplaced(
+                    members.all().stream().filter(id -> !id.equals(wire.self())).toList());
+            return timeoutNanos / 2;
+        }
+        node.follow(node.term(), "no majority has answered for " + TimeUnit.NANOSECONDS.toMillis(silentNanos) + " ms");
+        // At once, because its pre-vote is how followers that still hear it learn that it has resigned.
+        campaign = Workers.run(node::campaign);
+        return timeoutNanos / 5;
     }
 
     boolean mayCampaign() {

@@ -61,7 +61,7 @@ public final class ShardSession {
                         engine.open(client.connector(), client.port(), client.client(), client.resume(), answers));
     }
 
-    /** Passes on news of a planned handover, which only a session that lasts has a use for. */
+    /** Passes on news of a likely successor, which only a session that lasts has a use for. */
     public void reportSuccessors() {
         stopWatchingSuccessors = leadership.onSuccessor(successor -> thread.execute(() ->
                 deliver(Response.newBuilder().setNextLeader(successor.address()).build())));
