@@ -117,6 +117,11 @@ public final class Follower {
                     complain = Deadline.after(Duration.ofMinutes(1));
                     LOG.warn("The catalog has not let this server in yet: {}", e.getMessage());
                 }
+                if (pause.equals(MIN_RETRY) && view.confirmed()) {
+                    // If a machine has failed, the shards that it led need the cores now.
+                    Waiting.sleep(
+                            Waiting.anyUpTo(Pace.of(heartbeat(), view.get()).spread()));
+                }
                 leaders.doubt(Shard.CATALOG);
                 int servers = view.get().servers().rows().size();
                 if (pause.equals(MAX_RETRY) && nextAsking.passed()) {

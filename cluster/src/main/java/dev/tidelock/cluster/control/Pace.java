@@ -9,8 +9,9 @@ import java.time.Duration;
  *
  * @param hold how long the leader keeps back a reply that has no news
  * @param period the least time from one heartbeat to the next
- * @param spread the most by which the leader delays news that gives the sender no work. A machine's whole reserve
- *     would otherwise read it in the same instant, and take the cores from the server that works.
+ * @param spread the most by which the leader delays news that gives the sender no work, and the sender its search for
+ *     a lost leader. A machine's whole reserve would otherwise act in the same instant, and take the cores from the
+ *     server that works.
  */
 record Pace(Duration hold, Duration period, Duration spread) {
     static final Pace FASTEST = new Pace(Duration.ofSeconds(1), Duration.ZERO, Duration.ZERO);

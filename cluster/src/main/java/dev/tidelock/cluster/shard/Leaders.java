@@ -61,7 +61,10 @@ public final class Leaders {
         transport.onPeerLost(server -> beliefs.forEach((shard, belief) -> {
             if (server.equals(belief.server) && !belief.suspect) {
                 belief.suspect = true;
-                doubt(shard);
+                // Every server loses the catalog's leader in the same instant, and no step waits for it.
+                if (shard != Shard.CATALOG) {
+                    doubt(shard);
+                }
             }
         }));
     }

@@ -1,0 +1,51 @@
+package dev.tidelock.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Channels;
+import dev.tidelock.replication.Transport;
+import dev.tidelock.replication.TransportOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LeadersTest {
+    private static Transport start(String id) throws IOException {
+        return Transport.start(
+                new TransportOptions("harbour", id, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+    }
+
+    @Test
+    void aLostServerStartsASearchForTheShardsThatItLedButNotForTheCatalog() throws IOException {
+        Catalog catalog = Catalogs.edited(Catalogs.crowd(3), edit -> {
+            edit.put(Shard.of(Shard.CATALOG, "", false, null, List.of("s0", "s1")));
+            edit.put(Shard.of(1, "a", false, "s0", List.of("s0", "s1")));
+        });
+        try (Transport copy = start("s1");
+                Transport bystander = start("s2")) {
+            CompletableFuture<Integer> firstAskedAbout = new CompletableFuture<>();
+            copy.onMessage(
+                    Channels.LEADERS,
+                    (_, message) ->
+                            firstAskedAbout.complete(ByteBuffer.wrap(message).getInt(1)));
+            bystander.setAddress("s1", copy.address());
+            Leaders leaders = new Leaders(bystander, new CatalogView(catalog));
+            leaders.claimed(Shard.CATALOG, "s0", 1);
+            leaders.claimed(1, "s0", 1);
+
+            // It has no address, so it is lost.
+            bystander.send("s0", Channels.FRAMES, new byte[0]);
+
+            assertThat(firstAskedAbout).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(1);
+        }
+    }
+}
