@@ -38,6 +38,50 @@ A thousand servers have been tried only in the placement test.
 - Forgetting a removed server's address kept it from hearing that it was removed.
 - The longest stall was expected at a failure. It came at a planned handover, to a process that had never led. The handover itself took 180 ms.
 
+## A change of the catalog stalled crowded machines
+
+**Problem.** Among 1,000 servers on 40 machines, the catalog and a shard changed leader 52 s after a machine was killed, and a put waited 5.6 s.
+No logs were kept. The dead machine's copies were still missing 76 s after the kill.
+
+**Cause.** A server in reserve is heard every 10 s, so the first of them is marked away 50 s after a kill, and that was the first change of the
+catalog for minutes. Every held heartbeat was answered at once, and every server's save was overdue. So 24 JVMs on each machine read the change and wrote
+the whole view in the same second, and again 30 s later. The collector of the working server stops it until its threads get cores. The election then
+restarted the minute for the one dead server that had copies, which is heard more often and so is marked last.
+
+This was reproduced on one shared machine, and is inferred for the real run. There were four groups of 25 processes, each group pinned to two cores
+(two shared theirs), and 900 more servers in one process. A tenth of Quaymark ran at 4,000 to 6,000 a second. Each figure is from one run.
+
+| Event | Before | After |
+|---|---|---|
+| The dead are marked away: processor time of one machine's reserve, in its worst second | 0.77 s (ddb0321) | 0.37 s (22a6e60) |
+| Longest put until the copies move | 754 ms, with collections of 300 and 144 ms | under 250 ms |
+| Leaders lost while the workload was deployed | the catalog's and two shards' | none |
+| The catalog's leader is killed: the reserve's time in the next 2 s | 1.0 s (905f54e) | 0.39 s (dc5ab58) |
+| Longest put then | 1,106 ms | 1,073 ms |
+
+The first run also had a wait of 1,966 ms just after the second wave of saves, with no collection and no election. The shared disk is the guess.
+
+**Choice.** Whatever the whole reserve would do at once is scattered: news by up to one period of its heartbeat (5 s at 1,000 servers) unless it brings a
+copy, saves by up to 250 ms for each server, and the search for a lost catalog leader like news. Lowering the reserve's priority was rejected on paper,
+since an unprivileged process cannot raise it again.
+
+**Wrong guesses.** The catalog's leader was not short of heap: it had 34 MB live. It already runs in a JVM without a shard where a machine has a reserve.
+Handshakes do not hold up its heartbeats either: during 1,000 at once, on two free cores, the longest ping took 90 ms. They do while 25 JVMs start
+on those cores, for up to 8 s, so a new crowded cluster's catalog still changes leader a few times.
+
+## The wait before a replacement
+
+| Where the count outlives an election | Verdict |
+|---|---|
+| In the catalog | Every server would hear of every brief silence. |
+| In the heartbeats of the shards' leaders | It restarts when the shard fails over too, and knows nothing of full disks. |
+| The leader tells the catalog's other copies who is missing, once a second (72b820e) | Chosen. It sends nothing while all are there. A new leader still listens for 4 s before it marks anyone. |
+
+The default stays a minute, although a shard's leader knows of a lost copy in a second. What it cannot know is whether the copy will return. A shorter wait
+would narrow the time in which a second fault stops the shard. But a machine with 25 servers takes longer than 30 s to restart, and a site that is cut off for
+that long would have all its copies made again, just when the other two carry its load, and then moved back: 182 moves in [one trial](crowd.md#what-grew-with-the-cluster).
+A shorter wait for a lone machine only was not built. It would give `--replace-after` two meanings, and every reboot would still pay.
+
 ## A lone seed must not found twice
 
 **Problem.** A seed that was its own only seed, and lost its disk while the others were down, founded a second cluster at the same address.

@@ -54,8 +54,8 @@ and `benchmarks/restarts 5000` ran beside it, with two cores a server and three 
 
 **A deaf leader** still sends, so its followers learn of its resignation only from its pre-vote, which came 100 ms late. They gave way to it for
 200 ms, and then for a second to nobody else, so both could stand at the same instant and split the vote. It now asks at once and is given 50 ms,
-and giving way is remembered for each candidate. A successor leads 90 to 160 ms after the resignation. The aim of 1 s is missed: the
-leader answers pings until it resigns, so its clients only then begin to connect elsewhere.
+and giving way is remembered for each candidate. A successor leads 90 to 160 ms after the resignation. The aim of 1 s was missed: the
+leader answers pings until it resigns, so its clients only then began to connect elsewhere.
 
 **A paused leader.** No timeout changed. A copy that has no leader holds a client's `open` until there is one, where it used to send the client
 back to the old leader for another round of 75 ms.
@@ -79,3 +79,31 @@ What remains of 11 s: 2 s frozen, about 2 for the JVM to listen, 2 to 3 to read 
 - A server that got under half a core kept its shard's clients waiting for 35 s. Handshakes that time out and start again are the guess.
 - Reading and replaying about 160 MB of log took 2 s of processor time, and each of a server's three copies may have 128 MiB to replay.
   More frequent snapshots would bound that, and were not tried.
+
+## Connecting ahead of a one-way partition
+
+A leader that is deaf or cut off goes on answering its clients' pings, so they began to shake hands with another copy only when it resigned. It now names the
+other copies in `next_leader` after 350 ms without a majority, and still resigns at 600. Resigning at 500 was rejected on paper: with one copy dead, a
+stall of the other would then cost an election sooner. Leaving pings unanswered would have started the clients' search no earlier than 400 to 550 ms.
+
+`benchmarks/failover 2000 deaf mute`, alternately, on 32 cores with no other work. Longest wait of a put in milliseconds:
+
+| Event | e0f564e | With the warning |
+|---|---|---|
+| A site is deaf | 922, 950, 942 | 868, 897, 860 |
+| A site is mute | 770, 803, 807 | 823, 770, 811 |
+
+So it gains 70 ms for a deaf site and nothing for a mute one. The figures further up are from 11 cores. With nine servers on six shared cores, a deaf site cost
+926 to 1,589 before (five cuts) and 918 to 1,614 after (seven), so there **the aim of 1 s is still missed**. Leaders were in place after 0.75 to 0.9 s, and
+steps across a cut followed local ones by 100 to 300 ms. Two waits of over 1.5 s, each a server's first takeover, were not explained.
+
+## A killed crowd
+
+Killing a machine's 25 servers once made a put wait 2.4 s, against 540 ms for a lone server. No logs were kept, and no local run exceeded 1.2 s. These parts were found:
+
+| Part | Measured on one shared machine |
+|---|---|
+| The kernel frees a process's memory before it closes its sockets, and 25 die on two cores. | The leader's connections closed 350 to 660 ms after the kill. So the limit on silence can decide, which recurring stalls raise to 1.3 s. |
+| If the machine led the catalog, every reserve server searches at once. | See [the catalog](catalog.md#a-change-of-the-catalog-stalled-crowded-machines). Fixed. |
+| Closing streams and shaking hands take branches that the compiler had left out. | 293 deoptimisations in the 700 ms around one takeover, whose clients were back 330 to 510 ms after it. Not addressed. |
+| Starting the engine | 12 to 76 ms, so not the cause. |
