@@ -12,9 +12,15 @@ import java.util.Objects;
  * @param machine on which its leader should run
  * @param siteDurable whether all its copies are at {@code site}; only nodes with {@code durability: site} go there
  * @param load the sum of {@link Plan#load} over the parts that it already runs
+ * @param remote whether its site is far from all others, which makes it a slow place to decide steps that cross a cut
  */
-public record ShardSlot(int id, String site, String machine, boolean siteDurable, long load) {
+public record ShardSlot(int id, String site, String machine, boolean siteDurable, long load, boolean remote) {
     private static final int MADE_UP_MACHINES_A_SITE = 1024;
+
+    /** A shard that is not known to be remote. */
+    public ShardSlot(int id, String site, String machine, boolean siteDurable, long load) {
+        this(id, site, machine, siteDurable, load, false);
+    }
 
     /** Shards for planning without a cluster: every site that {@code rules} name, with machines to spare. */
     public static List<ShardSlot> madeUp(List<PlacementRule> rules) {

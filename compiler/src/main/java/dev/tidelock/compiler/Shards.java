@@ -17,6 +17,10 @@ final class Shards {
             .thenComparingLong(ShardSlot::load)
             .thenComparingInt(ShardSlot::id);
 
+    private static final Comparator<ShardSlot> AS_MEETING_PLACE = Comparator.comparing(ShardSlot::siteDurable)
+            .thenComparing(ShardSlot::remote)
+            .thenComparing(PREFERENCE);
+
     private final List<ShardSlot> preferred;
     private final Map<Integer, ShardSlot> byId = new HashMap<>();
 
@@ -49,12 +53,12 @@ final class Shards {
         return matching;
     }
 
-    /** The shard with the most votes, and of those the least loaded. */
+    /** The shard with the most votes, and of those the least loaded that is not remote. */
     int winner(Map<Integer, Long> votes) {
         return Collections.min(
                 votes.keySet(),
                 Comparator.<Integer>comparingLong(shard -> -votes.getOrDefault(shard, 0L))
-                        .thenComparing(this::slot, PREFERENCE));
+                        .thenComparing(this::slot, AS_MEETING_PLACE));
     }
 
     private ShardSlot slot(int shard) {

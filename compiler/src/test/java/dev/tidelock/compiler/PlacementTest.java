@@ -72,6 +72,21 @@ class PlacementTest {
     }
 
     @Test
+    void aHubAvoidsARemoteSiteUnlessThatSavesWires() {
+        List<ShardSlot> slots = List.of(
+                new ShardSlot(0, "a", "m0", false, 9, false),
+                new ShardSlot(1, "b", "m1", false, 5, false),
+                new ShardSlot(2, "c", "m2", false, 0, true));
+        Connector connector = compile("t(in, x, y, z) { sync(in, hub) sync(hub, x) sync(hub, y) sync(hub, z) }");
+
+        Plan tied = Planner.plan("t", 1, connector, List.of(at("x", "a"), at("y", "b"), at("z", "c")), slots);
+        Plan mostlyRemote = Planner.plan("t", 1, connector, List.of(at("x", "a"), at("y", "c"), at("z", "c")), slots);
+
+        assertThat(tied.portShards()).containsEntry("in", 1);
+        assertThat(mostlyRemote.portShards()).containsEntry("in", 2);
+    }
+
+    @Test
     void unpinnedLanesStayOnTheirSideOfTheNarrowestPlace() {
         Plan plan =
                 plan(example("quaymark/gate", Map.of()), at("east[*]", "a"), at("west[*]", "b"), at("north[*]", "c"));

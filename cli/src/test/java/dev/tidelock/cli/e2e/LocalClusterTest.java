@@ -106,6 +106,23 @@ class LocalClusterTest {
     }
 
     @Test
+    void aHubStaysAwayFromARemoteSiteEvenIfThatIsTheLeastLoaded(@TempDir Path files) throws IOException {
+        Path placement = Files.writeString(
+                files.resolve("placement.yaml"),
+                "[{nodes: customs, site: a}, {nodes: berth, site: b}, {nodes: carrier, site: c}]");
+        cli.ok("up", "--dir", folder, "--port", port, "--rtt", "a-b=2ms,a-c=60ms,b-c=60ms");
+        for (String name : List.of("one", "two", "three")) {
+            cli.ok("deploy", "examples/quaymark/manifest.treo", "--name", name, "--placement", placement);
+        }
+
+        assertThat(cli.ok("status", "--json").json().findParents("nodes"))
+                .filteredOn(fragment -> fragment.get("nodes").toString().contains("\"hub\""))
+                .extracting(fragment -> fragment.get("server").asText())
+                .hasSize(3)
+                .containsOnly("s1", "s2");
+    }
+
+    @Test
     void aServerCanBeAddedAndAnotherDrainedAndRemoved() {
         cli.ok("up", "--dir", folder, "--port", port, "--sites", "a");
         cli.ok("deploy", "examples/queue.treo");

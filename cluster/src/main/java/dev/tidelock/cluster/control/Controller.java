@@ -79,6 +79,7 @@ public final class Controller implements Copy.CatalogDuty {
 
     public void serve() {
         absences.serve();
+        Geography.serve(calls);
         serve(Roster.BEAT, (term, beat) -> term.roster().hear(beat));
         serve(DEPLOY, (term, checked) -> term.deployer().deploy(checked.request(), checked.digest()));
         serve(UNDEPLOY, (term, request) -> term.deployer().undeploy(request));
@@ -143,7 +144,8 @@ public final class Controller implements Copy.CatalogDuty {
                 .factory());
         CatalogWriter writer = new CatalogWriter(machine, group, number);
         Roster roster = new Roster(config, writer, view, absences.sinceNanos());
-        Deployer deployer = new Deployer(writer, roster, new Rollouts(writer, calls, leaders, threads));
+        Geography geography = new Geography(calls, writer::committed, roster);
+        Deployer deployer = new Deployer(writer, roster, geography, new Rollouts(writer, calls, leaders, threads));
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
         current = new Term(writer, roster, deployer, new Departures(writer, view), threads);
         threads.execute(() -> {

@@ -15,6 +15,7 @@ import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.engine.Holding;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -26,12 +27,14 @@ final class Deployer {
 
     private final CatalogWriter writer;
     private final Roster roster;
+    private final Geography geography;
     private final Rollouts rollouts;
     private final Striped<Lock> locks = Striped.lazyWeakLock(1 << 20);
 
-    Deployer(CatalogWriter writer, Roster roster, Rollouts rollouts) {
+    Deployer(CatalogWriter writer, Roster roster, Geography geography, Rollouts rollouts) {
         this.writer = writer;
         this.roster = roster;
+        this.geography = geography;
         this.rollouts = rollouts;
     }
 
@@ -59,15 +62,17 @@ final class Deployer {
                 return reply(request, running.layout(), false, true, List.of());
             }
             List<String> difference = running == null ? List.of() : difference(running.layout(), request);
+            // Only rules can cut a region, and so give its other nodes a choice of sites.
+            Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
             if (running != null && !request.confirm()) {
-                Layout unsaved = place(new Edit(writer.committed()), request, digest);
+                Layout unsaved = place(new Edit(writer.committed()), request, digest, remoteSites);
                 return reply(request, unsaved, true, false, difference);
             }
             if (running != null) {
                 rollouts.glance(name, running.layout());
             }
             writer.update(edit -> {
-                Layout layout = place(edit, request, digest);
+                Layout layout = place(edit, request, digest, remoteSites);
                 Deployment before = edit.base().deployments().get(name);
                 edit.put(
                         running == null
@@ -124,8 +129,8 @@ final class Deployer {
     }
 
     /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
-    private Layout place(Edit edit, Deploy request, String digest) {
-        Slots slots = new Slots(edit.base(), roster, request.name(), request.placement());
+    private Layout place(Edit edit, Deploy request, String digest, Set<String> remoteSites) {
+        Slots slots = new Slots(edit.base(), roster, request.name(), request.placement(), remoteSites);
         Plan plan;
         try {
             plan = Planner.plan(request.name(), edit.version(), request.connector(), request.placement(), slots.all());

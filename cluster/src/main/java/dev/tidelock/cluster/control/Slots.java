@@ -28,10 +28,10 @@ final class Slots {
     private final Map<Integer, Server> unmade = new HashMap<>();
 
     /** The load of the connector named {@code replacing} is left out, since it is about to go. */
-    Slots(Catalog catalog, Roster roster, String replacing, List<PlacementRule> rules) {
+    Slots(Catalog catalog, Roster roster, String replacing, List<PlacementRule> rules, Set<String> remoteSites) {
         this.catalog = catalog;
         this.roster = roster;
-        offerExisting(replacing);
+        offerExisting(replacing, remoteSites);
         PrimitiveIterator.OfInt ids = RepairPlan.freeIds(catalog);
         rules.stream()
                 .filter(rule -> rule.durability() != null)
@@ -58,7 +58,7 @@ final class Slots {
         });
     }
 
-    private void offerExisting(String replacing) {
+    private void offerExisting(String replacing, Set<String> remoteSites) {
         Map<Integer, Long> loads = catalog.loads(name -> !name.equals(replacing));
         List<Shard> usable =
                 catalog.dataShards().stream().filter(roster::canRun).toList();
@@ -76,7 +76,8 @@ final class Slots {
                         .server()
                         .machine();
                 long load = loads.getOrDefault(shard.id(), 0L);
-                offered.add(new ShardSlot(shard.id(), shard.site(), machine, shard.siteDurable(), load));
+                boolean remote = remoteSites.contains(shard.site());
+                offered.add(new ShardSlot(shard.id(), shard.site(), machine, shard.siteDurable(), load, remote));
             }
         }
     }
