@@ -37,6 +37,26 @@ With 256 KiB values most figures are 0.5 to 0.7 ms an operation in every client.
 next. The guess was protobufjs's writer, which grows by doubling. Reusing one writer gave 1,387 and 547 µs: no gain that could be shown, so it
 was not kept. The cause of the spread is not known.
 
+## The server's two hints
+
+At first only Java followed `next_leader` and `request_gap_ms`.
+
+**`next_leader` is still ignored.** The guess was that a handover would cost these clients a TLS handshake more. With `clients/conformance/check failover`
+the medians were 110 and 101 ms against Java's 98, well inside the spread of the rounds; [the manual](../docs/python.md#speed) has the table. With all four clients on one
+cluster they were within 5 ms of each other. That was one connection on loopback. Many distant clients of a cold server were not measured.
+
+**`request_gap_ms` is now followed.** It does not raise one client's top rate, which its own processor time sets: 5 to 6 µs a put against Java's 1 to 2, before and after.
+It is for the servers. Java writers with these clients' fixed 2 ms cost Quaymark 1.3 to 1.5 more cores, and raised `handoff`'s p99 from 52 to 80 ms
+([client batching](client-batching.md#one-rule-for-load)). No Python fleet of that size was run. At light load it is a trade. Eight asyncio writers put 4,000 a second in all,
+at three simulated sites, in alternating runs of 6 s on a busy machine:
+
+| Gap | p50 | p99 | The client's cores |
+|---|---|---|---|
+| 2 ms (428ab25) | 12.0, 10.8, 11.3, 11.9 | 18, 17, 17, 17 | 0.60, 0.74, 0.60, 0.65 |
+| As advised | 12.8, 13.0, 13.5, 12.6 | 21, 19, 20, 19 | 0.62, 0.53, 0.60, 0.54 |
+
+The servers' share varied too much to compare.
+
 ## Exactly once in the examples
 
 Opening a reader at the ledger's last `seq` plus one looks right, but a refused take (a timeout, or closing) uses up a `seq` and lets `done`

@@ -7,6 +7,7 @@ from concurrent import futures
 
 import tidelock
 from tidelock import Code, Payload, Pending, TidelockError
+from tidelock._pacer import Pacer
 from tidelock._values import to_payload
 
 
@@ -16,6 +17,14 @@ class Local(unittest.TestCase):
         self.assertEqual(to_payload("1"), Payload(b'"1"'))
         self.assertEqual(to_payload(bytearray(b"1")), Payload(b"1", opaque=True))
         self.assertRaises(ValueError, to_payload, float("nan"))
+
+    def test_a_servers_advice_lengthens_the_gap_to_at_most_half_of_the_wait(self) -> None:
+        pacer = Pacer()
+        for seq, (wait, advised_millis, gap) in enumerate([(0.06, 15, 0.015), (0.024, 15, 0.012), (0.06, 0, 0.002)], 1):
+            pacer.sent(seq, now=seq)
+            pacer.completed(seq - 1, 99, now=seq + wait / 2)
+            pacer.completed(seq, advised_millis, now=seq + wait)
+            self.assertAlmostEqual(pacer.wait_seconds(now=seq), gap)
 
     def test_addresses_are_checked_before_anything_is_dialled(self) -> None:
         for addresses in ("", "harbour", ":7400", "harbour:99999", "http://harbour:7400"):

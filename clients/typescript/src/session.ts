@@ -3,6 +3,7 @@ import { Done } from "./done.js";
 import { TidelockError } from "./errors.js";
 import { Link, type Listener, TICK_MS } from "./link.js";
 import type { SessionSettings } from "./options.js";
+import { Pacer } from "./pacer.js";
 import { Queue } from "./queue.js";
 import type { Servers } from "./servers.js";
 import { type Caller, GRACE_MS, type Operation, Window } from "./window.js";
@@ -12,8 +13,6 @@ const LAZY_DONE_TICKS = 500 / TICK_MS;
 const EXPIRY_TICKS = 100 / TICK_MS;
 const CLOSE_TICKS = 5_000 / TICK_MS;
 const MAX_BACK_OFF_TICKS = 200 / TICK_MS;
-/** A message costs far more than the operations in it, so they are gathered for this long while answers are due. */
-const GATHER_MS = 2;
 
 /**
  * One client on one port: it numbers operations, sends them in batches, and repeats them on each new stream. Closing
@@ -28,6 +27,7 @@ export class Session implements Listener {
   readonly #puts: boolean;
   readonly #done: Done;
   readonly #link: Link;
+  readonly #pacer = new Pacer();
   readonly #timer = setInterval(() => this.#tick(), TICK_MS);
   /** Operations that wait for room. */
   readonly #backlog = new Queue<Operation>();
@@ -36,7 +36,6 @@ export class Session implements Listener {
   #closingSince: number | undefined;
   #backOffTicks = 0;
   #backOffUntil = 0;
-  #sentAtMs = 0;
   #flushDue = false;
   #hasTimeouts = false;
   #cancelWanted = false;
@@ -180,6 +179,10 @@ export class Session implements Listener {
 
   #apply(response: Response): void {
     for (const run of response.completed) {
+      if (this.#puts) {
+        const lastSeq = toNumber(run.firstSeq) + (run.steps?.length ?? 0) - 1;
+        this.#pacer.completed(lastSeq, response.requestGapMs, performance.now());
+      }
       this.#done.bytesTaken += this.answers.completed(run);
       this.#backOffTicks = 0;
     }
@@ -214,8 +217,9 @@ export class Session implements Listener {
     if (this.#flushDue) return;
     this.#flushDue = true;
     const { unsent, unsettled } = this.window;
-    if (unsent < unsettled && performance.now() - this.#sentAtMs < GATHER_MS) {
-      setTimeout(() => this.#flush(), GATHER_MS);
+    const waitMs = unsent < unsettled ? this.#pacer.waitMs(performance.now()) : 0;
+    if (waitMs > 0) {
+      setTimeout(() => this.#flush(), Math.ceil(waitMs));
     } else {
       setImmediate(() => this.#flush());
     }
@@ -243,8 +247,9 @@ export class Session implements Listener {
       this.#cancelWanted = false;
       request.cancel = true;
     } else if (sendOperations) {
-      this.#sentAtMs = performance.now();
-      this.window.fill(request, this.#sentAtMs);
+      const nowMs = performance.now();
+      this.window.fill(request, nowMs);
+      this.#pacer.sent(this.window.next - 1, nowMs);
     }
     return request;
   }

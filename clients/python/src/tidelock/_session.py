@@ -16,6 +16,7 @@ from tidelock._done import Done
 from tidelock._errors import Code, TidelockError
 from tidelock._link import TICK_SECONDS, Link, ticks
 from tidelock._options import SessionOptions
+from tidelock._pacer import Pacer
 from tidelock._servers import Servers
 from tidelock._window import GRACE_SECONDS, NEVER, Operation, Promise, Window
 
@@ -23,8 +24,6 @@ _LAZY_DONE_TICKS = ticks(0.5)
 _EXPIRY_TICKS = ticks(0.1)
 _CLOSE_TICKS = ticks(5)
 _MAX_BACK_OFF_TICKS = ticks(0.2)
-# A message costs far more than the operations in it, so they are gathered for this long while answers are due.
-_GATHER_SECONDS = 0.002
 
 
 class Session:
@@ -49,7 +48,7 @@ class Session:
         # Operations that wait for room, each with the promise of its admission.
         self._backlog: deque[tuple[Operation, Promise]] = deque()
         self._ticks = self._back_off_ticks = self._back_off_until = 0
-        self._sent_at = 0.0
+        self._pacer = Pacer()
         self._flush_due = self._cancel_wanted = self._forget_sent = False
         self._link = Link(servers, wire.Open(port=port, client=options.client, resume=options.resume), self)
         self._link.ask_next()
@@ -186,8 +185,9 @@ class Session:
                 self._cancel_wanted = False
                 request.cancel = True
             elif send_operations:
-                self._sent_at = time.monotonic()
-                self.window.fill(request, self._sent_at)
+                now = time.monotonic()
+                self.window.fill(request, now)
+                self._pacer.sent(self.window.next - 1, now)
             return request
 
     def end(self, error: TidelockError) -> None:
@@ -206,10 +206,12 @@ class Session:
         self.ended.set()
 
     def _apply(self, response: wire.Response) -> None:
+        now = time.monotonic()
         for run in response.completed:
+            if self._puts:
+                self._pacer.completed(run.first_seq + len(run.steps) - 1, response.request_gap_ms, now)
             self._done.bytes_taken += self.answers.completed(run)
             self._back_off_ticks = 0
-        now = time.monotonic()
         for answer in response.not_completed:
             if self.answers.not_completed(answer, now) and self._ticks >= self._back_off_until:
                 self._back_off_ticks = min(_MAX_BACK_OFF_TICKS, self._back_off_ticks * 2 + 1)
@@ -232,7 +234,7 @@ class Session:
     def _flush(self) -> None:
         with self.lock:
             self._admit()
-            wait_seconds = self._sent_at + _GATHER_SECONDS - time.monotonic()
+            wait_seconds = self._pacer.wait_seconds(time.monotonic())
             if wait_seconds > 0 and 0 < self.window.unsent < self.window.unsettled:
                 self._loop.call_later(wait_seconds, self._flush)
                 return
