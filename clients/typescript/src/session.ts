@@ -37,6 +37,8 @@ export class Session implements Listener {
   #backOffTicks = 0;
   #backOffUntil = 0;
   #flushDue = false;
+  /** The last flush left operations behind, and these have gathered long enough. */
+  #behind = false;
   #hasTimeouts = false;
   #cancelWanted = false;
   #forgetSent = false;
@@ -217,7 +219,7 @@ export class Session implements Listener {
     if (this.#flushDue) return;
     this.#flushDue = true;
     const { unsent, unsettled } = this.window;
-    const waitMs = unsent < unsettled ? this.#pacer.waitMs(performance.now()) : 0;
+    const waitMs = unsent < unsettled && !this.#behind ? this.#pacer.waitMs(performance.now()) : 0;
     if (waitMs > 0) {
       setTimeout(() => this.#flush(), Math.ceil(waitMs));
     } else {
@@ -228,6 +230,7 @@ export class Session implements Listener {
   #flush(): void {
     this.#flushDue = false;
     for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
+    this.#behind = this.window.unsent > 0;
     const settled = this.window.unsettled === 0 && !this.#mayForget() && this.#done.isSaved();
     if (this.isClosing && (settled || this.atOpen === undefined)) this.end(this.#closed());
   }
