@@ -56,7 +56,7 @@ This was reproduced on one shared machine, and is inferred for the real run. The
 | The dead are marked away: processor time of one machine's reserve, in its worst second | 0.77 s (ddb0321) | 0.37 s (22a6e60) |
 | Longest put until the copies move | 754 ms, with collections of 300 and 144 ms | under 250 ms |
 | Leaders lost while the workload was deployed | the catalog's and two shards' | none |
-| The catalog's leader is killed: the reserve's time in the next 2 s | 1.0 s (905f54e) | 0.39 s (dc5ab58) |
+| The catalog's leader is killed: the reserve's time in the next 2 s | 1.0 s (74371d7) | 0.39 s (dc5ab58) |
 | Longest put then | 1,106 ms | 1,073 ms |
 
 The first run also had a wait of 1,966 ms just after the second wave of saves, with no collection and no election. The shared disk is the guess.

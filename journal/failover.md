@@ -88,7 +88,7 @@ stall of the other would then cost an election sooner. Leaving pings unanswered 
 
 `benchmarks/failover 2000 deaf mute`, alternately, on 32 cores with no other work. Longest wait of a put in milliseconds:
 
-| Event | e0f564e | With the warning |
+| Event | e0f564e | With the warning (74371d7) |
 |---|---|---|
 | A site is deaf | 922, 950, 942 | 868, 897, 860 |
 | A site is mute | 770, 803, 807 | 823, 770, 811 |
