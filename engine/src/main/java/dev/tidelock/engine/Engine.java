@@ -39,6 +39,10 @@ public interface Engine {
      */
     Turn relay(long nowNanos);
 
+    default Turn fire(long nowNanos) {
+        return relay(nowNanos);
+    }
+
     /** When the next turn is due if no input arrives. It may lie in the past. */
     long nextTurnNanos();
 

@@ -60,6 +60,15 @@ final class Leader implements Engine {
 
     @Override
     public Turn turn(long nowNanos) {
+        return turn(nowNanos, true);
+    }
+
+    @Override
+    public Turn fire(long nowNanos) {
+        return turn(nowNanos, false);
+    }
+
+    private Turn turn(long nowNanos, boolean mayRecord) {
         listen(nowNanos);
         context.timers.runDue(nowNanos);
         for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
@@ -70,7 +79,7 @@ final class Leader implements Engine {
         }
         drain(context.sweeping);
         List<Turn.Frame> frames = speak(nowNanos);
-        return context.recordDueNanos() <= nowNanos
+        return mayRecord && context.recordDueNanos() <= nowNanos
                 ? new Result(frames, context.journal.finishRecord(), context.takeAfterCommit())
                 : new Result(frames, null, List.of());
     }

@@ -128,7 +128,10 @@ public final class EngineHost implements Leadership {
             return false;
         }
         inbox.add(bytes, task);
-        if (wakeOnInput) {
+        if (Trial.on('w')) {
+            relayDue = true;
+            LockSupport.unpark(thread);
+        } else if (wakeOnInput) {
             wakeOnInput = false;
             LockSupport.unpark(thread);
         }
@@ -161,7 +164,7 @@ public final class EngineHost implements Leadership {
         if (inbox.overflowing()) {
             tally.framesDropped.increment();
         } else if (!ended) {
-            inbox.add(frame.size(), receiver -> receiver.receive(frame));
+            inbox.addFrame(frame);
             relayDue = true;
             if (inbox.bytes() > SMALL_FRAME_BYTES || !turnHere()) {
                 LockSupport.unpark(thread);

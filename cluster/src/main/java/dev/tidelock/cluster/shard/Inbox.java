@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -15,7 +16,7 @@ final class Inbox {
     private static final long BATCH_BYTES = 2 << 20;
     private static final int TASK_OVERHEAD_BYTES = 256;
 
-    private record Task(long bytes, Consumer<Engine> work) {}
+    private record Task(long bytes, boolean isFrame, Consumer<Engine> work) {}
 
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> awaitingRoom = new ConcurrentLinkedQueue<>();
@@ -23,7 +24,14 @@ final class Inbox {
     private volatile boolean closed;
 
     void add(int size, Consumer<Engine> work) {
-        Task task = new Task((long) size + TASK_OVERHEAD_BYTES, work);
+        add(new Task((long) size + TASK_OVERHEAD_BYTES, false, work));
+    }
+
+    void addFrame(ByteString frame) {
+        add(new Task((long) frame.size() + TASK_OVERHEAD_BYTES, true, engine -> engine.receive(frame)));
+    }
+
+    private void add(Task task) {
         bytes.addAndGet(task.bytes());
         tasks.add(task);
     }
@@ -60,7 +68,8 @@ final class Inbox {
         long taken = 0;
         // Tasks that arrive meanwhile wait for the next batch, or a steady stream would put off the turn.
         long limit = Math.min(BATCH_BYTES, bytes.get());
-        for (Task task; taken < limit && (task = tasks.poll()) != null; count++) {
+        for (Task task; taken < limit && (task = tasks.poll()) != null; ) {
+            count += task.isFrame() && Trial.on('n') ? 0 : 1;
             taken += task.bytes();
             task.work().accept(engine);
         }

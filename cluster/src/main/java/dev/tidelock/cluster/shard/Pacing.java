@@ -46,7 +46,7 @@ final class Pacing {
 
     void logged(long nowNanos) {
         outputAtNanos = nowNanos;
-        pressure = pressureGauge.getAsDouble();
+        pressure = Trial.on('p') ? 0 : pressureGauge.getAsDouble();
     }
 
     /** How long answers that nobody is blocked on may gather: a bounded share of a wait that is long anyway. */
@@ -67,7 +67,7 @@ final class Pacing {
     /** The earliest time for the next turn. */
     long nextTurnNanos(int uncommittedRecords) {
         double busy = Math.clamp((load - QUIET_INPUTS) / (BUSY_INPUTS - QUIET_INPUTS), 0, 1);
-        long gap = (long) (busy * BUSY_GAP_NANOS);
+        long gap = (long) (busy * BUSY_GAP_NANOS / (Trial.on('g') ? 2 : 1));
         if (uncommittedRecords > 0) {
             // When commits are slow, for distance or for lack of CPU, a longer gap is a small part of the wait.
             gap = Math.max(
