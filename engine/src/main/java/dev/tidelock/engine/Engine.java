@@ -33,15 +33,14 @@ public interface Engine {
     /** Fires what can fire, and returns what the host must do. */
     Turn turn(long nowNanos);
 
+    /** A turn that returns no record, for a host that spaces its records. Its effects join that of the next {@link #turn}. */
+    Turn fire(long nowNanos);
+
     /**
      * Part of a turn, for a host that spaces its records: it takes in frames and sends what is ready, but fires nothing
      * and returns no record. The rest is left for the next {@link #turn}.
      */
     Turn relay(long nowNanos);
-
-    default Turn fire(long nowNanos) {
-        return relay(nowNanos);
-    }
 
     /** When the next turn is due if no input arrives. It may lie in the past. */
     long nextTurnNanos();

@@ -60,28 +60,20 @@ final class Leader implements Engine {
 
     @Override
     public Turn turn(long nowNanos) {
-        return turn(nowNanos, true);
+        work(nowNanos);
+        List<Turn.Frame> frames = speak(nowNanos);
+        return context.recordDueNanos() <= nowNanos
+                ? new Result(frames, context.journal.finishRecord(), context.takeAfterCommit())
+                : new Result(frames, null, List.of());
     }
 
     @Override
     public Turn fire(long nowNanos) {
-        return turn(nowNanos, false);
-    }
-
-    private Turn turn(long nowNanos, boolean mayRecord) {
-        listen(nowNanos);
-        context.timers.runDue(nowNanos);
-        for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
-            context.firing.remove().run();
-            if (context.journal.size() > RECORD_BYTES) {
-                break;
-            }
+        if (context.journal.size() > RECORD_BYTES) {
+            return relay(nowNanos);
         }
-        drain(context.sweeping);
-        List<Turn.Frame> frames = speak(nowNanos);
-        return mayRecord && context.recordDueNanos() <= nowNanos
-                ? new Result(frames, context.journal.finishRecord(), context.takeAfterCommit())
-                : new Result(frames, null, List.of());
+        work(nowNanos);
+        return new Result(speak(nowNanos), null, List.of());
     }
 
     @Override
@@ -99,6 +91,18 @@ final class Leader implements Engine {
     @Override
     public Admin admin() {
         return parts;
+    }
+
+    private void work(long nowNanos) {
+        listen(nowNanos);
+        context.timers.runDue(nowNanos);
+        for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
+            context.firing.remove().run();
+            if (context.journal.size() > RECORD_BYTES) {
+                break;
+            }
+        }
+        drain(context.sweeping);
     }
 
     private void listen(long nowNanos) {

@@ -190,6 +190,11 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
+    public Turn fire(long nowNanos) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Turn relay(long nowNanos) {
         throw new UnsupportedOperationException();
     }

@@ -128,10 +128,7 @@ public final class EngineHost implements Leadership {
             return false;
         }
         inbox.add(bytes, task);
-        if (Trial.on('w')) {
-            relayDue = true;
-            LockSupport.unpark(thread);
-        } else if (wakeOnInput) {
+        if (wakeOnInput) {
             wakeOnInput = false;
             LockSupport.unpark(thread);
         }

@@ -62,14 +62,14 @@ final class Inbox {
         offerRoom();
     }
 
-    /** Runs one batch, and returns how many tasks it had. */
+    /** Runs one batch, and returns how many of its tasks were not frames. */
     int runBatch(Engine engine) {
         int count = 0;
         long taken = 0;
         // Tasks that arrive meanwhile wait for the next batch, or a steady stream would put off the turn.
         long limit = Math.min(BATCH_BYTES, bytes.get());
         for (Task task; taken < limit && (task = tasks.poll()) != null; ) {
-            count += task.isFrame() && Trial.on('n') ? 0 : 1;
+            count += task.isFrame() ? 0 : 1;
             taken += task.bytes();
             task.work().accept(engine);
         }

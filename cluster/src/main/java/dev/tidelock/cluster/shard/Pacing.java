@@ -7,7 +7,7 @@ import java.util.function.DoubleSupplier;
  * messages whatever it holds, so a busy shard makes fewer and larger ones, while a quiet one adds no delay.
  */
 final class Pacing {
-    /** The load is the number of inputs in about this long. */
+    /** The load is the number of inputs in about this long. Frames do not count, as they are batches already. */
     private static final double WINDOW_NANOS = 50e6;
 
     /** Up to this load, 1,000 inputs a second, there is no gap. */
@@ -28,6 +28,8 @@ final class Pacing {
     private static final long MAX_REQUEST_GAP_NANOS = 10_000_000;
     private static final long PRESSED_REQUEST_GAP_NANOS = 15_000_000;
 
+    private static final double FIRING_PRESSURE = 0.5;
+
     private final DoubleSupplier pressureGauge;
     private double pressure;
     private double load;
@@ -46,7 +48,7 @@ final class Pacing {
 
     void logged(long nowNanos) {
         outputAtNanos = nowNanos;
-        pressure = Trial.on('p') ? 0 : pressureGauge.getAsDouble();
+        pressure = pressureGauge.getAsDouble();
     }
 
     /** How long answers that nobody is blocked on may gather: a bounded share of a wait that is long anyway. */
@@ -60,6 +62,11 @@ final class Pacing {
         return byPressure(Math.min(commitNanos, MAX_REQUEST_GAP_NANOS), PRESSED_REQUEST_GAP_NANOS);
     }
 
+    /** A round that need not wait for the next record ends a gap sooner, but rounds are then smaller and more. */
+    boolean firesBetweenRecords() {
+        return pressure < FIRING_PRESSURE;
+    }
+
     void committed(long tookNanos) {
         commitNanos += (tookNanos - commitNanos) / 8;
     }
@@ -67,7 +74,7 @@ final class Pacing {
     /** The earliest time for the next turn. */
     long nextTurnNanos(int uncommittedRecords) {
         double busy = Math.clamp((load - QUIET_INPUTS) / (BUSY_INPUTS - QUIET_INPUTS), 0, 1);
-        long gap = (long) (busy * BUSY_GAP_NANOS / (Trial.on('g') ? 2 : 1));
+        long gap = (long) (busy * BUSY_GAP_NANOS);
         if (uncommittedRecords > 0) {
             // When commits are slow, for distance or for lack of CPU, a longer gap is a small part of the wait.
             gap = Math.max(

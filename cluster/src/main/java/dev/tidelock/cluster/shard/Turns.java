@@ -104,7 +104,7 @@ final class Turns {
     void relay() {
         long began = nowNanos();
         pacing.received(began, inbox.runBatch(engine));
-        sendFrames(Trial.on('f') || (Trial.on('e') && Pressure.now() < 0.5) ? engine.fire(nowNanos()) : engine.relay(nowNanos()));
+        sendFrames(pacing.firesBetweenRecords() ? engine.fire(nowNanos()) : engine.relay(nowNanos()));
         stirred |= runAll(afterBatch);
         tally.turnNanos.add(nowNanos() - began);
     }

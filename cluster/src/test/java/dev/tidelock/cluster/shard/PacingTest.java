@@ -66,6 +66,16 @@ class PacingTest {
         assertThat(pacing.requestGapNanos()).isEqualTo(15 * MILLISECOND);
     }
 
+    @Test
+    void stepsFireBetweenRecordsOnlyWithCoresToSpare() {
+        assertThat(pacing.firesBetweenRecords()).isTrue();
+
+        pressure = 1;
+        pacing.logged(0);
+
+        assertThat(pacing.firesBetweenRecords()).isFalse();
+    }
+
     /** Takes a hundred turns, and returns the time of the last. */
     private long run(long startNanos, int everyMillis, int inputs) {
         long now = startNanos;

@@ -167,9 +167,9 @@ final class Leadership {
         }
         if (!ended) {
             perform(
-                    random.nextInt(TURNS_FOR_EACH_RELAY) == 0
-                            ? engine.relay(clock.nanos())
-                            : engine.turn(clock.nanos()));
+                    random.nextInt(TURNS_FOR_EACH_RELAY) > 0
+                            ? engine.turn(clock.nanos())
+                            : random.nextBoolean() ? engine.fire(clock.nanos()) : engine.relay(clock.nanos()));
             wakeAt(Math.max(engine.nextTurnNanos(), clock.nanos() + Clock.MILLISECOND / 10));
         }
     }
