@@ -74,7 +74,7 @@ The aim is 150 MB and 1% of a core. Resident memory counts shared pages in full;
 | Keys read by the JDK, a shared class archive, a small first heap (9d1edf0) | quiet | 151 MB (88), 2.15% | 142 MB (75), 0.16% |
 | Groups doze after 10 s (c8b5bf1), measured after 30 s of rest | shared | 150 MB (88), 1.25% | |
 
-A server in reserve meets the aim. One with copies **misses** the 1%, and is at the limit for memory. What is left is waking up, at about
+With the quick compiler and before any deploy, a server in reserve met the aim. One with copies **misses** the 1%, and is at the limit for memory. What is left is waking up, at about
 0.2 ms a time in a virtual machine: 25 times a second on the peer thread (0.58%, for pulses, receipts and the catalog's heartbeat), and 0.1%
 each for the steward, the pulse timer, the election timers and the heartbeat's threads. All of this is before any deploy. A link across a cut
 adds a frame every 100 ms.
@@ -109,7 +109,70 @@ work. So C1 was kept at first. A thousand servers on real two-core machines, at 
 |---|---|---|---|---|
 | C1, serial (e2626b8) | 37 | 123 s | 129 | 130 MB, 0.15%, before any deploy |
 | C2, serial | 37 | | 103 | 145 MB while still starting |
-| C2, G1 (50c45e6, kept) | 40 | 144 s | 133, and 71 in a second run | 169 to 175 MB, 0.5%, after the load |
+| C2, G1 (50c45e6, kept, and [made smaller](#a-heap-that-follows-the-servers-lot)) | 40 | 144 s | 133, and 71 in a second run | 169 to 175 MB, 0.5%, after the load |
 
 Only the last had a second run without faults, so the comparison is not a clean one. G1 was chosen because the serial collector stops a working server
 for each full collection. Holding the rate was a requirement and 150 MB an aim. Under `up` every server has a shard, so there C1 and the serial collector stay.
+`up` says so in the environment. One set of flags for both was not measured.
+
+## A heap that follows the server's lot
+
+With C2 and G1, a server in reserve missed the aim, and working servers began with a 32 MB heap that grew under their first load. All runs here had 6 to 39
+servers with the flags of 13 a machine, on four cores of a shared machine at a load of 15 to 200. Memory repeats to within 3 MB on the new flags; times do not repeat.
+
+After Quaymark, a server in reserve had 199 MB. Only 12 MB of its heap was live, of which the jars' directories were 3 and the catalog about 2, since it
+holds layouts and no plans. **Wrong guess:** that the catalog was large.
+
+| Resident, in MiB | Before | Now |
+|---|---|---|
+| Class archives and the JVM's library, all shared | 83 | 82 |
+| Heap | 39 | 17 |
+| malloc and metaspace | 46 | 27 |
+| Compiled code | 11 | 6 |
+
+Variants ran side by side in one cluster, one server each, and were read after Quaymark.
+
+| Attempt | MB | Kept |
+|---|---|---|
+| Before | 199 to 207 | |
+| `HeapSizer`: one full collection when quiet and without copies | 172 | yes |
+| and trimming the native heap, which takes 1 to 4 ms | 158 to 161 | yes |
+| and compiling a method after 1,000 calls instead of 200 | 150 to 151 | yes |
+| and two malloc arenas (371c067) | 148 to 151 | yes |
+| and the JDK's certificate authorities not loaded (b3c8320) | 146 to 148 | yes |
+| Compiling after 2,500 calls | 4 less | No: failovers run code that is seldom called. |
+| Netty's buffers unpooled, or not zeroed | 4 to 5 less | No: it changes the working servers' buffers. |
+| No class archive | 24 less | No: 40 MB more are private, so the machine has less. |
+| An archive of only a starting server's classes | 21 less | No: the saving is in shared pages, and working servers would load the rest from jars. |
+| That archive, with the rest in a second one | up to 3 more | No: scattered uses bring in nearly all of the second. |
+| One static archive | 2 more | No. An AOT cache was as large on disk, 73 MB, and was not run. |
+| Huge pages | 7 more | No |
+| Deduplicated strings; soft references cleared at once | no gain | No |
+
+G1's periodic collection was not tried. It repeats for ever, and cannot tell an idle server with copies, which must keep its heap, from one in reserve.
+
+`benchmarks/crowd 39 3 --rate 2000 --warmup 10s --duration 10s` then gave, in one run:
+
+| Idle | In reserve | With copies |
+|---|---|---|
+| Before any deploy | 129 MB (61), 0.32% | 173 MB (107), 3.4% |
+| After Quaymark | 143 MB (76), 0.24% | 309 MB (247), 3.3% |
+
+A server with copies **misses** both aims. Its heap is left large on purpose. Its processor time is 40 wakings a second on the peer thread (1.1%) and 21 on
+the engine's (0.4%), for pulses and for each link's frame every 100 ms, and then a tail of compiling. Both intervals set how soon a failure is noticed, so they
+stay. It is 0.2 to 0.7 of a point more than with the old flags, probably since less is compiled yet.
+
+Old and new flags ran alternately, to see what working servers pay.
+
+| Case | Old | New |
+|---|---|---|
+| Quaymark at 3,000 on 9 servers, which fills the cores: p99 | 247; 1,270 | 223; 1,012 |
+| Its three working servers' pauses, in all | 7.1; 9.1 s | 4.0; 5.8 s |
+| Their longest | 88; 116 | 177; 164 |
+| Their memory afterwards | 491; 497 MB | 354; 352 MB |
+| A tenth of Quaymark at 1,000, a machine killed: longest put | 897; 1,065; 1,073; 1,081; 1,327; 1,589 | 467; 721; 856; 893; 2,277; 9,699 |
+| All of Quaymark at 1,500, far beyond the cores, a machine killed | 3,949; 3,015 | 6,259; 14,090 |
+
+The runs of 6 to 14 s kept no logs, and their cause is not known. Other work had the same cores, at a load of 42 to 99. In the run of 2,277, the new leader
+served after 0.43 s, and no working server paused for more than 90 ms. Two of the six pairs ran at a raised priority. The later compiling was suspected, and
+measured alone: the p99 at 1,000 was 59, 25 and 31 with it, and 54, 44 and 60 without. The collection that enlarges a heap took 40 to 260 ms.
