@@ -58,4 +58,4 @@ The gap by rate stays for readers, which follow no advice, and for servers of 0.
 
 One-second p99s under one rule ranged by 15 to 40 ms in the Quaymark and `handoff` runs, so differences under 10 ms there are not established.
 The last two rows are nearly the same rule at Quaymark's 180,000, and their 75 and 71 against 69 may be a small loss. Under full pressure the
-advice is what it was; small machines were not measured again.
+advice is what it was; small machines were not measured again. The [corridor](corridor.md) later added a limit of 32 puts.

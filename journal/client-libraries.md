@@ -57,6 +57,9 @@ at three simulated sites, in alternating runs of 6 s on a busy machine:
 
 The servers' share varied too much to compare.
 
+TypeScript has two writes under way at most, so at first it sent no more than 2 MiB in a gap. Large values ran at 488 and 766 a second, and at 719 to 961 once a writer
+that is behind skipped the gap (ae774b1). Those runs were noisy.
+
 ## Exactly once in the examples
 
 Opening a reader at the ledger's last `seq` plus one looks right, but a refused take (a timeout, or closing) uses up a `seq` and lets `done`

@@ -60,6 +60,33 @@ Closed loops on one connector, in single runs of 5 s before the two fixes, show 
 | 20 transformers, with a one-place buffer after each | 4,600 |
 | 1 MB values to four readers | 103 |
 
+## A miss and three slower tails that were not the servers'
+
+One run at 6985cd8 missed `values-1m-cut` without saying why, and three p99s were worse than in one run at 0.1.0.
+
+**The miss was almost surely the load generator's.** The figures that the run kept were within their limits. But `bench` compared the puts *answered* in the measured time with those that *fell due*
+in it. Of 45 puts, one in flight at the end is over 1%, and at 15 a second and 40 ms each that happens in about one run of three. Since 428ab25 it counts the puts that fell due and
+completed by 100 ms after the end, and the script prints the reasons for a miss. The 11 a second were Poisson's: 4 s should bring 60 puts, give or take 8.
+
+**The tails did not come back.** The release (aebbefa) and 428ab25 took turns three times on a quiet machine. Two shapes ran twice in each turn.
+
+| p99 of a put, ms | 0.1.0 | 428ab25 | The run in question |
+|---|---|---|---|
+| `channel` | 19, 12, 14 | 12, 12, 12 | 18 |
+| `corridor-folded` | 89, 22; 23, 22; 23, 22 | 21, 23; 22, 20; 21, 20 | 40 |
+| `bursts` | 50, 53; 31, 31; 31, 31 | 32, 33; 31, 37; 34, 31 | 64 |
+| `values-1m-cut` | 211, 78, 66 | 74, 52, 57 | 69 |
+
+In the release's first turn the machine's processors waited 39 s for their host, against 4 to 15 s in the others, and it shows the same pattern. So that is the likely cause,
+though 6985cd8 itself was not run again. A p99 over 4 s is set by one pause of 40 ms.
+
+The comparison did find two differences, and both are the price of a choice:
+
+- Delivery's p99 rose from 13 to 16 ms in `channel` and from 33 to 44 in `bursts`, which fits the [gathering of readers' answers](pressure.md). Sending at 32 items
+  would undo most of it, but would about double the responses in `handoff`, which is short of cores. It was not tried.
+- `channel`, the first shape, cost the servers 74 to 80 µs a put against 46 to 55. Four in a row on one cluster cost 84, 92, 68 and 57, so much of that is the compiler, and the script now
+  warms up for 20 s instead of 6. A fast writer also sends every 2 ms instead of 4, which [cost](client-batching.md#one-rule-for-load) a quarter more in all.
+
 ## What remains
 
 - A one-place buffer that a rule splits across sites passes about 30 items a second, and a token moves in 13 to 15 ms.
