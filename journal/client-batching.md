@@ -59,3 +59,6 @@ The gap by rate stays for readers, which follow no advice, and for servers of 0.
 One-second p99s under one rule ranged by 15 to 40 ms in the Quaymark and `handoff` runs, so differences under 10 ms there are not established.
 The last two rows are nearly the same rule at Quaymark's 180,000, and their 75 and 71 against 69 may be a small loss. Under full pressure the
 advice is what it was; small machines were not measured again. The [corridor](corridor.md) later added a limit of 32 puts.
+
+With that limit and the other changes up to ae774b1, `handoff` at 300,000 on 12 cores took turns with ddb0321 for 15 s on the same three seeds. Its p99 was 92, 459 and 75 against
+11,665 (the machine's first run), 90 and 51. Each held two runs of three, so a small loss is neither shown nor ruled out.

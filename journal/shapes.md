@@ -80,12 +80,13 @@ completed by 100 ms after the end, and the script prints the reasons for a miss.
 In the release's first turn the machine's processors waited 39 s for their host, against 4 to 15 s in the others, and it shows the same pattern. So that is the likely cause,
 though 6985cd8 itself was not run again. A p99 over 4 s is set by one pause of 40 ms.
 
-The comparison did find two differences, and both are the price of a choice:
+The comparison did find two differences, and both remain:
 
 - Delivery's p99 rose from 13 to 16 ms in `channel` and from 33 to 44 in `bursts`, which fits the [gathering of readers' answers](pressure.md). Sending at 32 items
   would undo most of it, but would about double the responses in `handoff`, which is short of cores. It was not tried.
-- `channel`, the first shape, cost the servers 74 to 80 µs a put against 46 to 55. Four in a row on one cluster cost 84, 92, 68 and 57, so much of that is the compiler, and the script now
-  warms up for 20 s instead of 6. A fast writer also sends every 2 ms instead of 4, which [cost](client-batching.md#one-rule-for-load) a quarter more in all.
+- `channel` cost the servers 74 to 80 µs a put against 46 to 55, and 48 at 6985cd8. Since then a fast writer sends every 2 ms instead of 4, which [cost](client-batching.md#one-rule-for-load)
+  a quarter more in all. Four runs in a row on one cluster cost 84, 92, 68 and 57, so the guess for the rest was the compiler. But a warm-up of 20 s instead of 6, with another workload,
+  left it at 74. It was not profiled.
 
 ## What remains
 
