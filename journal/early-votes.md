@@ -34,7 +34,7 @@ which favours on a little.
 | Quaymark at 60,000 | 23 / 75 | 23 / 57 |
 
 Two later runs at 66230b5, on another machine of the same kind, gave 48,511 and 34,425 at one site, and 21,379 and 20,226 at three. So the
-spread between runs is as wide as the gain at one site. Whether that is the host or the commits in between is not known.
+spread between runs is as wide as the gain at one site. [Later runs](funnel.md) point to the warm-up.
 
 With the 12 servers and the load squeezed onto 10 busy cores, `funnel` went from 19,222 to 23,685 at one site, and **fell** from 14,411
 to 13,611 at three. The gain is in waiting, not in work.
