@@ -60,6 +60,7 @@ On a quiet 32-core machine, in turn, three runs each:
 | ddb0321 | 10,000 | 61, 61, 58 | 100, 92, 82 |
 | e0f564e | 10,000 | 30, 28, 29 | 41, 40, 42 |
 | e0f564e | 30,000 | 43, 40, 44 | 62, 57, 65 |
+| 95db537, in another sitting | 30,000 | 46, 40, 38 | 67, 58, 57 |
 
 **Parcels** keep the link's session and numbering, so a lost one is noticed as before, and opening one is always right. That leaves one
 new path, for the case in which a relay has nothing to add. A second transport of blocking sockets would also have skipped Netty, which is
@@ -71,6 +72,9 @@ Waiting 1 ms at each hop lets them pass, and made it 22.
 
 **Thin rounds** cost processor time, and on 12 cores they lost. They are kept for the machines that have it, where they gained 20 ms. Only a writer
 with 32 puts in a request ignores its server's advice, so Quaymark's many slow writers batch as before.
+
+**An upgrade** of 12 servers from ddb0321, one at a time under `corridor` at 300 a second, had no violation and a longest wait of 391 ms, and parcels were
+passed afterwards. That was done by hand; `ParcelsTest` covers a neighbour that knows none.
 
 **With G1**, as on separate machines, a relay's pause took about 10 ms, because it copied what start-up had left in each of its first 15 collections.
 Promoting after two (f06a778) cut all servers' pauses from 1,690 to 1,050 ms in 15 s, and the p99 from 89 to 71, in one run each.

@@ -30,3 +30,6 @@ of 42 s (2a7ca66 has the switches). Each figure is the mean of two to four secon
 
 The last gains 3% for a wake-up on each request, which every busy workload would pay for. Firing between records makes more and smaller rounds, so it stops
 under pressure, where Quaymark on small machines needs the opposite.
+
+At 95db537 three runs made 55,900, 63,200 and 63,600; the host kept the first waiting. Quaymark at 120,000 had a p99 of 87, 51 and 50 ms, in turn with
+132, 69 and 51 at the commit before the trial (268dc58). The host eased through those six runs, so they show only that it is no worse.
