@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 3806713, the first on which Quaymark ran end to end. Later versions are measured against it.
+The baseline is commit 3806713, the first on which Quaymark ran end to end. Later versions are measured against it.
 
     bin/tidelock up --servers 9 --rtt a-b=4ms,a-c=10ms,b-c=12ms
     bin/tidelock bench examples/quaymark/workload.yaml --rate 5000

@@ -25,6 +25,24 @@ On one machine, a relay's frames fell from 30,800 to 12,700 in a run with a2c26f
 each hop whole, in frames of 1 MiB. With 64 KiB (902d4ae) the median was still 2 s; with a young generation of 96 MB instead, 4.5 s; and with both,
 87 ms. Those were single runs on a machine at a load of 90 to 120.
 
+With parcels and thin rounds (379bc17), on other machines and a slower day, the 40 echoes added up to 102 ms, which makes the floor about 107. Four runs had
+p50s of 145 to 167 and p99s of 186 to 217. Four-core machines did no better: 141 to 190, and 189 to 255. These measurements, minutes later on the same
+two-core machines, divide the rest up:
+
+| What crossed the 40 hops and back | p50 | p99 |
+|---|---|---|
+| A bare TCP relay written in C, 64 bytes every 3 ms | 99 | 128 |
+| The same with 17 KB of random bytes, which is the corridor's rate | 109 | 130 |
+| The same with 34 KB every 6 ms | 119 | 140 |
+| Tidelock, 10,000 items of 64 bytes a second | 119 | 145 |
+| Tidelock, 1,000 items of 512 bytes | 119 | 140 |
+| Tidelock, 10,000 items of 512 bytes, three more runs | 136 to 146 | 172 to 190 |
+| Tidelock, 1,000 items of 5,120 bytes | 158 | 197 |
+
+So the bytes decide, and not the steps. In a short packet capture at two relays, a server held a round for 0.07 to 0.28 ms and a vote for about 0.05, which is 9 ms
+for the whole trip. Rounds arrived in bunches of 17 to 44 KB. **Wrong guess:** that the shorter hops which halved the wait on one machine would show here.
+Sending the items after the decision would shrink the prepares, but these would still queue behind the items in the same tunnels, so it was not built.
+
 ## Where the time went
 
 A temporary probe noted when each round reached each hop, with 41 servers on 12 cores of a busy machine at 10,000 a second (ddb0321, with
