@@ -13,10 +13,10 @@ from collections import Counter
 from pathlib import Path
 from random import Random
 
-from .cases import CASES
-from .cluster import Cluster, Stuck
+from .cases import SUITES, Case
+from .cluster import TIDELOCK, Cluster, Stuck
 from .drive import drive
-from .faults import KINDS
+from .faults import KINDS, Plan
 from .judge import judge
 from .planting import plant_errors
 from .probes import run_probes
@@ -30,22 +30,31 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and what clients do")
     parser.add_argument("--seconds", type=float, default=0, help="of faults; each kind happens at least once")
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=", ".join(KINDS))
+    parser.add_argument("--targets", nargs="+", default=[], metavar="ID", help="pick single victims among these")
+    parser.add_argument("--suite", choices=SUITES, default="all", help="which connectors, on how many servers")
+    parser.add_argument("--upgrade-from", type=Path, metavar="LAUNCHER",
+                        help="an earlier release's bin/tidelock, which runs each server until its first restart")
     parser.add_argument("--only", choices=["probes", "faults"], help="run one half")
-    parser.add_argument("--port", type=int, default=24000, help="the first of about 20 loopback ports")
+    parser.add_argument("--port", type=int, default=24000, help="the first of the loopback ports, about four a server")
     parser.add_argument("--record", type=Path, help="judge this record of an earlier run, with no cluster")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.upgrade_from and (options.only != "faults" or "terminate" not in options.faults):
+        parser.error("--upgrade-from needs --only faults, and terminate among the faults")
+    return options
 
 
 async def _run(options: argparse.Namespace, folder: Path, record: Record) -> list[Finding]:
-    cluster = Cluster(folder, options.port)
+    suite = SUITES[options.suite]
+    cluster = Cluster(folder, options.port, suite.servers, str(Path(options.upgrade_from or TIDELOCK).resolve()))
     findings: list[Finding] = []
     try:
         await cluster.up()
         await cluster.await_health()
-        if options.only != "faults":
+        if options.only != "faults" and options.suite == "all":
             findings += await run_probes(cluster)
         if options.only != "probes":
-            await drive(cluster, record, options.seed, options.faults, options.seconds)
+            plan = Plan(suite.cases, options.faults, options.seconds, options.targets)
+            await drive(cluster, record, plan, options.seed)
     except Stuck as stuck:
         findings.append(Finding("progress", str(stuck)))
     finally:
@@ -63,24 +72,24 @@ def _print(title: str, findings: list[Finding]) -> None:
             print(f"  [{finding.rule}] {finding.text}")
 
 
-def _missed_plants(record: Record) -> list[Finding]:
-    planted = dict(plant_errors(record, Random(0)))
+def _missed_plants(record: Record, cases: list[Case]) -> list[Finding]:
+    planted = dict(plant_errors(record, cases, Random(0)))
     print(f"Caught {sum(planted.values())} of {len(planted)} errors planted in copies of this record")
     return [Finding("audit", f"missed the planted {error}") for error, caught in planted.items() if not caught]
 
 
-def _report(record: Record, findings: list[Finding]) -> int:
+def _report(record: Record, cases: list[Case], findings: list[Finding]) -> int:
     operations = operations_of(record)
     if operations:
-        broken = judge(record, operations, CASES)
-        findings = findings + (broken or _missed_plants(record))
+        broken = judge(record, operations, cases)
+        findings = findings + (broken or _missed_plants(record, cases))
         print(f"{len(record.exchanges)} requests, by status {dict(Counter(e.status for e in record.exchanges))}")
         print(f"{len(operations)} operations, {len({each.step for each in operations} - {None})} steps, "
-              f"{len(CASES)} connectors, {len(record.faults)} faults")
+              f"{len(cases)} connectors, {len(record.faults)} faults")
         print(f"Longest wait of a put on the surviving side, and the machine's load on {os.cpu_count()} cores:")
-    for fault, wait_s, put in longest_waits(record, operations):
+    for fault, wait_s, put in longest_waits(record, operations, cases):
         print(f"  {fault.kind:14} {','.join(fault.victims):6} {wait_s:5.2f} s  load {fault.machine_load:5.1f}  {put}")
-    late = list(check_waits(record, operations))
+    late = list(check_waits(record, operations, cases))
     _print("Missed time limits", late)
     _print("Broken promises and differences from the interface", findings)
     return 1 if findings else 4 if late else 0
@@ -88,8 +97,9 @@ def _report(record: Record, findings: list[Finding]) -> int:
 
 def main() -> int:
     options = _options()
+    cases = SUITES[options.suite].cases
     if options.record:
-        return _report(Record.load(options.record), [])
+        return _report(Record.load(options.record), cases, [])
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -97,7 +107,7 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix="tidelock-audit-"))
     print(f"Seed {options.seed}, in {folder}", flush=True)
     record = Record()
-    code = _report(record, asyncio.run(_run(options, folder, record)))
+    code = _report(record, cases, asyncio.run(_run(options, folder, record)))
     if code == 0:
         shutil.rmtree(folder)
     else:

@@ -17,6 +17,8 @@ class Case:
     meanings: list[Meaning]
     sites: dict[str, str] = field(default_factory=dict)
     runs_dry: bool = True
+    spread: str = ""  # Nodes that each get a machine.
+    timed: bool = False  # Its puts are always enabled, so a wait is the cluster's own.
 
 
 def treo(ports: str, body: str) -> str:
@@ -89,16 +91,68 @@ _CUT = [
 ]
 
 _STEADY_WRITER = Role("put", "in", window=1, steady=True)
-# Their puts are always enabled, so a wait is the cluster's own.
-TIMED = [
+_TIMED = [
     Case(f"timed-{site}", treo("in, out", "fifo<10000>(in, out)"),
          [_STEADY_WRITER, Role("take", "out", pause_s=0.02, steady=True)],
-         [shapes("in", "out"), buffer("in", "out", 10000)], {"*": site}) for site in "abc"
+         [shapes("in", "out"), buffer("in", "out", 10000)], {"*": site}, timed=True) for site in "abc"
 ] + [
     Case("timed-cut", treo("in, x, y", "sync(in, x) sync(in, y)"),
          [_STEADY_WRITER] + [Role("take", port, pause_s=0.005, steady=True) for port in "xy"],
-         [shapes("in x y"), carries("in", "x y")], {"in": "a", "x": "b", "y": "c"}),
+         [shapes("in x y"), carries("in", "x y")], {"in": "a", "x": "b", "y": "c"}, timed=True),
 ]
 
 CASES = [replace(case, name=f"{case.name}-cut") for case in _CUT] + [
-    replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + TIMED
+    replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + _TIMED
+
+
+def _corridor(name: str, hops: int, entry: str, roles: list[Role], meanings: list[Meaning], ports: str = "in") -> Case:
+    """`entry` feeds hop[0]. The readers x and y are halfway along and at the end."""
+    syncs = " ".join(f"sync(hop[{index}], hop[{index + 1}])" for index in range(hops))
+    body = f"{entry} {syncs} sync(hop[{hops // 2}], x) sync(hop[{hops}], y)"
+    return Case(name, treo(f"{ports}, x, y", body), roles, meanings, spread="hop[*]")
+
+
+_ALL_HEAR = [shapes("in x y"), carries("in", "x y")]
+_READERS = [_take("x", 2, 0.02), _take("y", 1, 0.01)]
+_CORRIDORS = [
+    _corridor("corridor-11", 11, "sync(in, hop[0])", [_put("in", 3), *_READERS], _ALL_HEAR),
+    _corridor("corridor-23", 23, "sync(in, hop[0])", [_put("in", 3), *_READERS], _ALL_HEAR),
+    replace(_corridor("corridor-moved", 11, "sync(in, hop[0])", [_put("in", 2), *_READERS], _ALL_HEAR),
+            sites={"in": "a", "y": "c"}),
+    _corridor("corridor-buffered", 11, "fifo<8>(in, hop[0])", [_put("in"), _take("x"), _take("y")],
+              [shapes("in", "x y"), buffer("in", "y", 8), buffer("in", "x", 8)]),
+    _corridor("corridor-merged", 11, "merger(p, q, hop[0])", [_put("p"), _put("q"), *_READERS],
+              [shapes("p x y", "q x y"), carries("p q", "x y")], ports="p, q"),
+    replace(_corridor("timed-corridor", 11, "sync(in, hop[0])",
+                      [_STEADY_WRITER] + [Role("take", port, pause_s=0.005, steady=True) for port in "xy"], _ALL_HEAR),
+            timed=True),
+]
+
+
+def _absences(sites: str) -> list[Case]:
+    """Each step rests on "nothing waits" at a port whose client may yet repeat a request after a failover."""
+    return [
+        Case(f"absent-reader-{sites}", treo("in, out", "lossy(in, out)"),
+             [_STEADY_WRITER, Role("take", "out", steady=True, once=True)],
+             [shapes("in", "in out"), carries("in", "out")], dict(zip(["in", "out"], sites)),
+             runs_dry=False, timed=True),
+        Case(f"absent-writer-{sites}", treo("high, low, out", "prioritymerger(high, low, out)"),
+             [Role("put", "high", steady=True, once=True), replace(_STEADY_WRITER, port="low"),
+              Role("take", "out", pause_s=0.005, steady=True)],
+             [shapes("high out", "low out"), carries("high low", "out")], dict(zip(["low", "high", "out"], sites)),
+             timed=True),
+    ]
+
+
+@dataclass(frozen=True)
+class Suite:
+    servers: int
+    cases: list[Case]
+
+
+SUITES = {
+    "all": Suite(6, CASES),
+    "corridors": Suite(12, _CORRIDORS + [case for case in CASES if case.name.endswith("-cut") and not case.timed][:4]),
+    "absences": Suite(3, _TIMED + [case for sites in ["aaa", "bbb", "ccc", "abc", "bca", "cab"]
+                                   for case in _absences(sites)]),
+}

@@ -23,6 +23,7 @@ class Role:
     pause_s: float = 0.05
     steady: bool = False
     spoiled_share: float = 0  # Of items, which then lack the field `n`.
+    once: bool = False  # It does one operation, and is from then on known but absent.
 
 
 class Client:
@@ -45,7 +46,7 @@ class Client:
         slots = asyncio.Semaphore(self.role.window)
         seq = 0
         async with asyncio.TaskGroup() as group:
-            while await slots.acquire() and not self.stopping:
+            while await slots.acquire() and not self.stopping and not (self.role.once and seq):
                 seq += 1
                 self._values[seq] = self._item(seq)
                 group.create_task(self._operate(seq, group)).add_done_callback(lambda _: slots.release())

@@ -34,9 +34,12 @@ class Ran:
 
 
 class Cluster:
-    def __init__(self, folder: Path, port: int) -> None:
+    def __init__(self, folder: Path, port: int, size: int, launcher: str) -> None:
         self.folder = folder
         self.port = port
+        self.size = size
+        self.launcher = launcher
+        self._outdated_pids: set[int] = set()
         self.data = folder / "cluster"
         self.endpoints: list[Endpoint] = []
         self.shunned: list[str] = []  # Servers that are, or are about to be, on the failing side.
@@ -47,7 +50,7 @@ class Cluster:
         pipe = asyncio.subprocess.PIPE
         async with self._command_slots:
             process = await asyncio.create_subprocess_exec(
-                TIDELOCK, *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=self.environment, cwd=self.folder
+                self.launcher, *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=self.environment, cwd=self.folder
             )
             try:
                 out, err = await asyncio.wait_for(process.communicate(stdin.encode()), 600)
@@ -62,9 +65,18 @@ class Cluster:
             raise Stuck(f"tidelock {' '.join(arguments)} exited with {ran.code}: {ran.err}")
 
     async def up(self) -> None:
-        await self.must("up", "--servers", "6", "--sites", "a,b,c", "--faults", "--rtt", "a-b=4ms,a-c=10ms,b-c=12ms",
-                        "--dir", str(self.data), "--port", str(self.port))
+        await self.must("up", "--servers", str(self.size), "--sites", "a,b,c", "--faults",
+                        "--rtt", "a-b=4ms,a-c=10ms,b-c=12ms", "--dir", str(self.data), "--port", str(self.port))
         self.endpoints = self.endpoints or [Endpoint(name, entry["http"]) for name, entry in self.servers().items()]
+
+    def begin_upgrade(self) -> None:
+        """From now on, commands and restarted servers are this checkout's."""
+        if self.launcher != TIDELOCK:
+            self.launcher = TIDELOCK
+            self._outdated_pids = {entry["pid"] for entry in self.servers().values()}
+
+    def outdated(self) -> list[str]:
+        return sorted(name for name, entry in self.servers().items() if entry["pid"] in self._outdated_pids)
 
     async def down(self) -> None:
         for endpoint in self.endpoints:
@@ -98,11 +110,13 @@ class Cluster:
         path.write_text(text)
         return str(path)
 
-    async def deploy(self, name: str, treo: str, sites: dict[str, str]) -> None:
+    async def deploy(self, name: str, treo: str, sites: dict[str, str], spread: str = "") -> None:
         """The main component of `treo` is called `main`."""
         arguments = ["deploy", self.write(f"main.{name}.treo", treo), "--name", name, "--yes"]
-        if sites:
-            rules = [{"nodes": nodes, "site": site} for nodes, site in sites.items()]
+        rules: list[dict[str, Any]] = [{"nodes": nodes, "site": site} for nodes, site in sites.items()]
+        if spread:
+            rules.append({"nodes": spread, "spread": True})
+        if rules:
             arguments += ["--placement", self.write(f"{name}.yaml", json.dumps(rules))]
         await self.must(*arguments)
 

@@ -6,10 +6,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from random import Random
 
-from .cases import CASES
 from .clients import Client
-from .cluster import ROOT, TIDELOCK, Cluster, Stuck
-from .faults import inject_faults
+from .cluster import ROOT, Cluster, Stuck
+from .faults import Plan, inject_faults
 from .record import Record
 from .wire import now
 
@@ -17,15 +16,16 @@ CALM_S = 10
 DRAIN_S = 60
 
 
-async def drive(cluster: Cluster, record: Record, seed: int, kinds: list[str], seconds: float) -> None:
-    await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites) for case in CASES))
+async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None:
+    await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites, case.spread) for case in plan.cases))
     clients = [(case, Client(cluster, record, case.name, role, f"c{index}", seed))
-               for case in CASES for role in case.roles for index in range(role.clients)]
+               for case in plan.cases for role in case.roles for index in range(role.clients)]
     tasks = {client: asyncio.create_task(client.run()) for _, client in clients}
     try:
         with _background_load(cluster, seed):
             await asyncio.sleep(CALM_S)
-            await inject_faults(cluster, record, Random(seed), kinds, seconds)
+            cluster.begin_upgrade()
+            await inject_faults(cluster, record, plan, Random(seed))
             await asyncio.sleep(CALM_S)
         readers = [client for case, client in clients if client.role.method == "take" and case.runs_dry]
         await _stop({client: task for client, task in tasks.items() if client not in readers})
@@ -57,7 +57,7 @@ async def _await_dry(readers: list[Client]) -> None:
 def _background_load(cluster: Cluster, seed: int) -> Iterator[None]:
     """`bench` only adds load. What it reports is not evidence."""
     addresses = ",".join(entry["address"] for entry in cluster.servers().values())
-    command = [TIDELOCK, "bench", str(ROOT / "examples" / "demo.yaml"), "--rate", "2000", "--warmup", "1s",
+    command = [cluster.launcher, "bench", str(ROOT / "examples" / "demo.yaml"), "--rate", "2000", "--warmup", "1s",
                "--duration", "2h", "--seed", str(seed), "--cluster", addresses]
     with (cluster.folder / "bench.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as bench:
         try:

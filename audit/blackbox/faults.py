@@ -3,10 +3,11 @@
 import asyncio
 import os
 import shutil
+from dataclasses import dataclass
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from .cases import CASES, TIMED
+from .cases import Case
 from .cluster import Cluster
 from .record import Fault, Record
 from .wire import now
@@ -14,23 +15,32 @@ from .wire import now
 KINDS = ["kill", "kill-all", "pause", "cut-server", "cut-site", "mute-server", "deafen-server", "mute-site",
          "deafen-site", "empty-disk", "old-disk", "kill-three", "pause-three", "split-all", "empty-disk-all",
          "old-disk-all", "terminate", "redeploy", "strand-three"]
-# They show whether a fault met early votes. They are no evidence for a promise, and include the background load's.
-COUNTERS = ["early_votes", "recalls", "recalled_shares"]
+# They show what a fault met. They are no evidence for a promise, and include the background load's.
+COUNTERS = ["early_votes", "recalls", "recalled_shares", "parcels_passed"]
 
 
-async def inject_faults(cluster: Cluster, record: Record, random: Random, kinds: list[str], seconds: float) -> None:
-    """Goes on for `seconds`, and at least until each kind has happened once."""
-    deadline = now() + seconds
-    while len(record.faults) < len(kinds) or now() < deadline:
+@dataclass(frozen=True)
+class Plan:
+    cases: list[Case]
+    kinds: list[str]
+    seconds: float
+    targets: list[str]  # Where faults of one server or site fall. Empty means anywhere.
+
+
+async def inject_faults(cluster: Cluster, record: Record, plan: Plan, random: Random) -> None:
+    """Goes on for the plan's time, and at least until each kind has happened once and every server is upgraded."""
+    deadline = now() + plan.seconds
+    kinds = plan.kinds
+    while len(record.faults) < len(kinds) or now() < deadline or cluster.outdated():
         if len(record.faults) % len(kinds) == 0:
             kinds = random.sample(kinds, len(kinds))
         kind = kinds[len(record.faults) % len(kinds)]
-        cluster.shunned = victims = await _victims(cluster, kind, random)
+        cluster.shunned = victims = await _victims(cluster, plan, kind, random)
         before = await cluster.counts(COUNTERS)
         await asyncio.sleep(random.uniform(1, 2))
         fault = Fault(kind, victims, now(), float("inf"), float("inf"), os.getloadavg()[0])
         record.faults.append(fault)
-        await _suffer(cluster, kind, victims, random)
+        await _suffer(cluster, plan.cases, kind, victims, random)
         fault.lifted = now()
         await cluster.await_health()
         fault.recovered = now()
@@ -43,13 +53,15 @@ async def inject_faults(cluster: Cluster, record: Record, random: Random, kinds:
         await asyncio.sleep(random.uniform(0, 3))
 
 
-async def _victims(cluster: Cluster, kind: str, random: Random) -> list[str]:
+async def _victims(cluster: Cluster, plan: Plan, kind: str, random: Random) -> list[str]:
     servers = cluster.servers()
-    chosen = random.choice(sorted(servers))
+    chosen = random.choice(plan.targets or sorted(servers))
     if kind == "redeploy":
         return []
+    if kind == "terminate" and cluster.outdated():
+        return [random.choice(cluster.outdated())]
     if kind == "strand-three":
-        return await _leader_and_followers(cluster, random)
+        return await _leader_and_followers(cluster, plan.cases, random)
     if kind.endswith(("-all", "-three")):
         return random.sample(sorted(servers), len(servers) if kind.endswith("-all") else 3)
     if kind.endswith("-site"):
@@ -57,16 +69,16 @@ async def _victims(cluster: Cluster, kind: str, random: Random) -> list[str]:
     return [chosen]
 
 
-async def _leader_and_followers(cluster: Cluster, random: Random) -> list[str]:
+async def _leader_and_followers(cluster: Cluster, cases: list[Case], random: Random) -> list[str]:
     """Those of a fragment that can go on negotiating with a fragment whose server is none of them."""
-    names = {case.name for case in CASES}
+    names = {case.name for case in cases}
     connectors = [each["fragments"] for each in (await cluster.status())["connectors"] if each["name"] in names]
     fragment = random.choice([each for fragments in connectors for each in fragments
                               if any(other["server"] not in each["copies"] for other in fragments)])
     return [fragment["server"], *(name for name in fragment["copies"] if name != fragment["server"])]
 
 
-async def _suffer(cluster: Cluster, kind: str, victims: list[str], random: Random) -> None:
+async def _suffer(cluster: Cluster, cases: list[Case], kind: str, victims: list[str], random: Random) -> None:
     hold_s = random.uniform(3, 5)
     if kind.startswith("pause"):
         cluster.signal(victims, SIGSTOP)
@@ -75,7 +87,7 @@ async def _suffer(cluster: Cluster, kind: str, victims: list[str], random: Rando
         finally:
             cluster.signal(victims, SIGCONT)
     elif kind == "redeploy":
-        await _move_connectors(cluster, random)
+        await _move_connectors(cluster, cases, random)
     elif kind == "split-all":
         await _hold_apart(cluster, hold_s, ["a", "b,c"], ["b", "c"])
     elif kind == "strand-three":
@@ -87,11 +99,11 @@ async def _suffer(cluster: Cluster, kind: str, victims: list[str], random: Rando
         await _crash(cluster, kind, victims, hold_s)
 
 
-async def _move_connectors(cluster: Cluster, random: Random) -> None:
+async def _move_connectors(cluster: Cluster, cases: list[Case], random: Random) -> None:
     """A new placement must keep every item, cell and outcome, so the record is judged as if nothing had changed."""
-    movable = [case for case in CASES if case.sites and case not in TIMED]
-    await asyncio.gather(*(cluster.deploy(case.name, case.treo, {node: random.choice("abc") for node in case.sites})
-                           for case in movable))
+    movable = [case for case in cases if case.sites and not case.timed]
+    await asyncio.gather(*(cluster.deploy(case.name, case.treo, {node: random.choice("abc") for node in case.sites},
+                                          case.spread) for case in movable))
 
 
 async def _partition(cluster: Cluster, kind: str, victims: list[str], hold_s: float) -> None:

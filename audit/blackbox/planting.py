@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from random import Random
 
-from .cases import CASES
+from .cases import Case
 from .history import History
 from .judge import judge
 from .meanings import is_asked_for
@@ -35,7 +35,7 @@ def _answer_early(take: Operation, _: Operation) -> None:
 
 ERRORS: list[Callable[[Operation, Operation], None]] = [_vanish, _double, _swap, _answer_early]
 # These may rightly lose or repeat items, or have no reader.
-_FORGIVING = ("variable", "newest", "overflow", "turns")
+_FORGIVING = ("variable", "newest", "overflow", "turns", "absent-reader")
 
 
 def _must_flow(history: History, take: Operation) -> bool:
@@ -44,9 +44,9 @@ def _must_flow(history: History, take: Operation) -> bool:
     return any(is_asked_for(history, later, put) for later in history.at(take.port) if later.seq > take.seq)
 
 
-def plant_errors(record: Record, random: Random) -> Iterator[tuple[str, bool]]:
+def plant_errors(record: Record, cases: list[Case], random: Random) -> Iterator[tuple[str, bool]]:
     """Names each planted error, and says whether it was caught."""
-    for case in CASES:
+    for case in cases:
         if case.name.startswith(_FORGIVING):
             continue
         exchanges = [each for each in record.exchanges if each.request["port"].startswith(f"{case.name}/")]

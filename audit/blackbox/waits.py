@@ -2,16 +2,17 @@
 
 from collections.abc import Iterator
 
-from .cases import TIMED
+from .cases import Case
 from .clients import GRACE_S
 from .record import Fault, Finding, Operation, Record
 
 LIMIT_S = 2.0
 
 
-def longest_waits(record: Record, operations: list[Operation]) -> Iterator[tuple[Fault, float, Operation]]:
+def longest_waits(record: Record, operations: list[Operation],
+                  cases: list[Case]) -> Iterator[tuple[Fault, float, Operation]]:
     """For each fault with a surviving side, the slowest always-enabled put from its start to the next fault's."""
-    timed = {case.name for case in TIMED}
+    timed = {case.name for case in cases if case.timed}
     puts = [each for each in operations if each.is_put and each.connector in timed]
     blackouts = [fault for fault in record.faults if fault.kind.endswith(("-all", "-three"))]
     for fault, end in zip(record.faults, [each.began for each in record.faults[1:]] + [float("inf")]):
@@ -24,8 +25,8 @@ def longest_waits(record: Record, operations: list[Operation]) -> Iterator[tuple
             yield fault, slowest.answered - slowest.sent, slowest
 
 
-def check_waits(record: Record, operations: list[Operation]) -> Iterator[Finding]:
-    for fault, wait_s, put in longest_waits(record, operations):
+def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:
+    for fault, wait_s, put in longest_waits(record, operations, cases):
         if wait_s > LIMIT_S:
             yield Finding("failover-time", f"{put} waited {wait_s:.2f} s, from {put.sent - fault.began:.1f} s after "
                                            f"{fault.kind} of {fault.victims}, at load {fault.machine_load:.0f}")

@@ -3,6 +3,7 @@
 import unittest
 from dataclasses import replace
 
+from blackbox.cases import CASES
 from blackbox.record import Exchange, Fault, operations_of
 from blackbox.waits import check_waits
 
@@ -63,4 +64,4 @@ class OutcomesTest(unittest.TestCase):
         record.exchanges[0].ended = 3.5
         for victim, rules in ("s2", ["failover-time"]), ("s1", []):
             record.faults = [Fault("kill", [victim], 1.2, 5, 6, 0)]
-            self.assertEqual([each.rule for each in check_waits(record, operations_of(record))], rules)
+            self.assertEqual([each.rule for each in check_waits(record, operations_of(record), CASES)], rules)
