@@ -125,6 +125,43 @@ The second needs a timeout to pass at a port with a lost share while its recall 
 The audit does not judge gRPC. So `bench` ran `demo.yaml` at 10,000 puts a second for 100 s through 11 strandings of 2 s (2ed44d2,
 seed 4104). 403 shares were recalled, the longest wait was 2.7 s, and neither `bench` nor `verify` found a violation.
 
+## The fourth check: parcels, upgrades and absences
+
+The product's code was that of 398257e throughout. No item was lost, doubled, half-applied or misordered, every operation settled, and
+every planted error was caught. Five runs missed a time limit. Each run had 4 to 14 of the 32 cores, and the load is the whole machine's.
+
+| Run | Seed | Faults | Requests | Load | Waits over 2 s, or else the longest | Exit |
+|---|---|---|---|---|---|---|
+| All, on 6 cores | 5204 | 19 | 373,929 | 55 to 72 | 2.16 s, and 36 answers over 2.75 s late: finding 12 | 4 |
+| All, on 14 cores (67bf458) | 5207 | 19 | 453,416 | 33 to 42 | 1.04 s | 0 |
+| Corridors | 5201 | 20 | 192,818 | 29 to 54 | 1.90 s | 0 |
+| Corridors, aimed at deciders' and readers' servers | 5205 | 15 | 126,805 | 57 to 84 | 2.01 s, a cut | 4 |
+| Corridors, upgraded from ddb0321 | 5203 | 21 | 190,749 | 41 to 72 | 3.32 s, a cut before any upgrade; 2.35 s, a pause while mixed | 4 |
+| The same, on 14 cores | 5208 | 15 | 165,774 | 32 to 53 | 1.43 s | 0 |
+| Absences | 5202 | 20 | 79,745 | 32 to 54 | 2.43 s, a server that is not heard | 4 |
+| Absences | 5206 | 18 | 66,295 | 27 to 41 | 2.17 s, a cut | 4 |
+
+Parcels were passed around every fault of 5201 and 5205, and in the upgrades from the fourth and sixth new server on. Both upgrades
+redeployed with placement rules while releases were mixed.
+
+For gRPC, `bench --history` ran beside three of these, and neither it nor `verify` found a violation. It drove corridors of 11 and 40 hops at
+500 puts a second beside 5201 and 5205, where its longest waits were 2.31 and 2.62 s. Beside 5208, ddb0321's `bench` drove a corridor
+and a small Quaymark through the upgrade (1.65 s).
+
+Found:
+
+10. **A step that rests on "nothing waits" can miss the 2 s.** Its hold of 1 s begins after the takeover. That usually makes 1.2 to 1.3 s after a
+    kill and 1.5 to 1.7 s after a pause or a cut. In 5202 a follower that had been paused 4 s before waited its longest, 1.3 s, so the sum was
+    2.43 s. In 5206 two shards took 0.8 s to be led again, and the wait was 2.17 s. A planned handover holds such steps too, for 1.1 s.
+11. **A corridor can take much longer to run again than its shard.** In 5203's two long waits a successor led about 0.6 s after the fault.
+    Where the rest went was not found. The 12 servers had 8 cores.
+12. **A server that has just restarted answers late on a starved machine.** All of 5204's late requests went through one, at a processor
+    pressure of about 75%.
+
+**Stalled streams.** One client opened 1,000 gRPC streams, asked on each for 32 kept takes of 1 MB, and read none. With 768 MB heaps, the
+buffers stayed near 194 MiB, 905 streams were cancelled, and its outcomes were intact. Meanwhile `bench` held 1,000 puts a second on
+the same servers, 1% of them of 200 KB, with a longest wait of 208 ms and no violation. This was one run, by a script that is not in `audit/`.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on
