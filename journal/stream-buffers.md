@@ -29,6 +29,21 @@ Only the last was built.
   and there only a stall of 1 s is ended.
 - `ServerCall.close` queues behind the unread responses, and frees nothing. Only a context that times out makes gRPC reset the stream.
 
+## In use is not reserved
+
+**Problem.** At 3e7cf06, `StalledStreamsTest` hung with 200 healthy writers of 2 MB each: 144 puts in 18 minutes, and no line in the server's log.
+The gauge showed at most 87 MB in use, so nothing was shed. But the JVM had all of its 256 MiB reserved, in 121 chunks. Every 1.4 s an allocation
+failed, gRPC closed the connection in silence, and all writers began again.
+
+The pool had an arena for each of four threads, and each new connection went to another thread. A few surviving or cached buffers kept each earlier
+burst's chunks, which the other arenas could not use. **The wrong guess**, above, was that an exact count of what is in use is a bound.
+
+| Option | Verdict |
+|---|---|
+| Shed by what is reserved | Not built. Chunks that cached buffers keep are not freed by shedding, so it could shed for ever. |
+| No caches | Not built. One stalled stream's pieces would still keep chunks in every arena. |
+| One arena, and caches of 32 buffers instead of 256 | Chosen. In `BufferPoolTest`, four bursts of 32 MiB reserve under 40 MiB, where four arenas reserved 128. |
+
 ## What remains
 
 - Netty frees a reset stream's responses once the reset is written. If a client's whole process stands still with its socket full, that waits

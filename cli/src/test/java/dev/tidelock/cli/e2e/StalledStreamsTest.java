@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -117,6 +118,7 @@ class StalledStreamsTest {
         assertThat(sessions.stream()
                         .map(operation)
                         .map(outcome -> outcome.thenApply(Outcome.Completed.class::isInstance))
+                        .map(completed -> completed.orTimeout(Cli.PATIENCE.toSeconds(), TimeUnit.SECONDS))
                         .toList())
                 .allMatch(CompletableFuture::join);
     }

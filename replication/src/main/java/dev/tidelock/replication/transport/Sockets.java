@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadFactory;
 /** A server's sockets. They are Linux's own where that can be, since far less code then runs for each message. */
 public final class Sockets {
     /** In each group. They are few, so that each wakes to a batch of work. */
-    public static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     private Sockets() {}
 

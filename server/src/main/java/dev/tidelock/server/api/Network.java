@@ -15,10 +15,6 @@ public final class Network implements AutoCloseable {
         return threads;
     }
 
-    public int threadCount() {
-        return Sockets.THREADS;
-    }
-
     public Class<? extends ServerChannel> channelType() {
         return Sockets.listening();
     }

@@ -8,15 +8,12 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.netty.NettyServerBuilder;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +29,6 @@ final class CallBuffers {
     /** Room for the largest deploy. */
     private static final long LEAST_LIMIT_BYTES = 96 << 20;
 
-    /** Adding up what is in use takes the pool's locks, so it is done once for this much that is allocated. */
-    private static final int COUNT_EVERY_BYTES = 1 << 20;
-
     /** What one call holds is not known. If it is less than this, the excess grows, and with it the calls that go. */
     private static final int EXCESS_BYTES_PER_CALL = 512 << 10;
 
@@ -45,17 +39,15 @@ final class CallBuffers {
 
     private final long limitBytes;
     private final Metrics metrics;
-    private final Pool pool;
+    private final BufferPool pool = new BufferPool(this::count);
     private final Set<CallWatch> calls = ConcurrentHashMap.newKeySet();
-    private final AtomicLong uncountedBytes = new AtomicLong();
     private final RateLimiter warnings = RateLimiter.create(0.1);
     private volatile boolean crowded;
 
     /** The JVM allows as much outside the heap as in it, and the traffic between servers needs its share. */
-    CallBuffers(long heapBytes, int threads, Metrics metrics) {
+    CallBuffers(long heapBytes, Metrics metrics) {
         limitBytes = Math.max(LEAST_LIMIT_BYTES, heapBytes / 3);
         this.metrics = metrics;
-        pool = new Pool(threads);
         metrics.watchStreamBuffers(pool::pinnedDirectMemory);
     }
 
@@ -114,32 +106,6 @@ final class CallBuffers {
             LOG.warn(
                     "Ending stalled gRPC streams, since clients' buffers are near their limit of {} MiB",
                     limitBytes >> 20);
-        }
-    }
-
-    private final class Pool extends PooledByteBufAllocator {
-        /** Chunks of 2 MiB, as in the pool that gRPC would make. */
-        private static final int CHUNK_ORDER = 8;
-
-        Pool(int threads) {
-            super(
-                    true,
-                    0,
-                    threads,
-                    defaultPageSize(),
-                    CHUNK_ORDER,
-                    defaultSmallCacheSize(),
-                    defaultNormalCacheSize(),
-                    false);
-        }
-
-        @Override
-        protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-            if (uncountedBytes.addAndGet(initialCapacity) >= COUNT_EVERY_BYTES) {
-                uncountedBytes.set(0);
-                count();
-            }
-            return super.newDirectBuffer(initialCapacity, maxCapacity);
         }
     }
 }

@@ -64,7 +64,7 @@ public final class GrpcServer implements Closeable {
             throws IOException {
         var session = PortsGrpc.getSessionMethod();
         var budget = WaitingPuts.Budget.forHeap(Runtime.getRuntime().maxMemory());
-        var buffers = new CallBuffers(Runtime.getRuntime().maxMemory(), network.threadCount(), metrics);
+        var buffers = new CallBuffers(Runtime.getRuntime().maxMemory(), metrics);
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
                         session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
