@@ -25,7 +25,7 @@ On one machine, a relay's frames fell from 30,800 to 12,700 in a run with a2c26f
 each hop whole, in frames of 1 MiB. With 64 KiB (902d4ae) the median was still 2 s; with a young generation of 96 MB instead, 4.5 s; and with both,
 87 ms. Those were single runs on a machine at a load of 90 to 120.
 
-With parcels and thin rounds (379bc17), on other machines and a slower day, the 40 echoes added up to 102 ms, which makes the floor about 107. Four runs had
+With parcels and thin rounds (a build close to e0f564e), on other machines and a slower day, the 40 echoes added up to 102 ms, which makes the floor about 107. Four runs had
 p50s of 145 to 167 and p99s of 186 to 217. Four-core machines did no better: 141 to 190, and 189 to 255. These measurements, minutes later on the same
 two-core machines, divide the rest up:
 

@@ -1,7 +1,7 @@
 # What separate machines showed
 
 Today's figures, commands and hardware are in `docs/real-machines.md`; [pressure](pressure.md) has how they were reached. The machines were virtual machines whose traffic goes through
-tunnels on their own cores. Requests for 89, 86 and 44 machines got none, and growing a small cluster stopped at 40 servers.
+tunnels on their own cores. The first sections are from when no more than 40 could be had.
 
 | Runs | Commit |
 |---|---|
@@ -64,3 +64,37 @@ stream for its silence (c93abe6). In the next such run the shards went back with
 
 In that run 9% of the load also waited out the whole cut. A machine had been killed 30 s earlier, so three shards had lost two copies, as the limits say.
 The next run left 76 s between the faults, and two shards still waited. The catalog had changed leader in between, which probably restarted the minute before a repair.
+
+## Eighty machines
+
+**Wrong guess:** that 80 would hold twice what 40 do. 10, 20, 40 and 80 held 5,000, 20,000, 120,000 and 180,000 (ddb0321). The first doublings give more than
+twice, since a machine's cost follows its connections and not its puts. The last gives less, since the hottest connector's share of the load does not shrink.
+
+| Attempt at 240,000 on 80 | Commit | p99 of each run |
+|---|---|---|
+| Batching by pressure | ddb0321 | 913; 93 with the same seed on warmer servers |
+| One rule for a writer's gap, native sockets, thinner rounds | e0f564e | 5,702; 7,275; 434 |
+| Hubs kept away from the remote site ([placement](placement.md#a-hub-at-a-remote-site)) | Close to 8b54286 | 105; 4,293; 2,753; 90 |
+| Steps fired between records | 42fab95 | 1,671; 12,583; 17,564 |
+
+The later rows look like a loss, but the hosts had slowed too, and some runs shared them with a second cluster. Old and new code side by side on 40 machines each
+differed little, with the new ahead at 60,000. Since then only runs made at the same time are compared.
+
+In the failed runs that were looked at, one machine fell behind and the others had idle cores. Its profile was flat, and more than half of its time was outside
+the server. So three designs were weighed, and none was built:
+
+| Design | Why not yet |
+|---|---|
+| Readers are served by the other two copies | It would cut the leader's six sends of an item to three or four. But a take would then wait at two servers, and "no take waits" is a reason for `lossy`. |
+| Move connectors by their traffic | It needs a running part to change shards with its ledgers. It would cure two hot connectors on one machine, but not one alone. |
+| Place by a rate that the user states | Quaymark's hot connectors change with the seed, as real ones do. |
+
+The load machines' clocks drifted up to 74 ms apart, which showed as a late delivery in merged reports until they were set before each run.
+
+## A thousand servers, again
+
+Two faults of the earlier run on 40 machines were traced and fixed before this one. The minute before a repair started again with each leader of the catalog (72b820e).
+And the servers in reserve all read and saved a change of the catalog at once, which starved the working server beside them (22a6e60). On 80 four-core machines
+a kill then cost 473 ms where it had cost 2,441, and no leader changed without a fault.
+
+With a shard on each of the 1,000 servers, 60,000 was not held (p99 33.8 s). That is the case for the reserve, measured at full size.
