@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -54,6 +55,12 @@ public interface Admin {
 
     /** Every server reads records of this version, so the engine may use what needs it. Until then it uses only the first. */
     void allowRecordFormat(int version);
+
+    /** The engine's last words, once its term is over: the ports at which nobody has a request to repeat. */
+    ByteString farewell();
+
+    /** Lets steps that rest on the absence of requests resume sooner, if the farewell is that of the term before. */
+    void hearFarewell(ByteString farewell);
 
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();

@@ -167,6 +167,7 @@ final class ClientLane extends Lane {
             listeners.get(index).answer(seq, outcome, durable);
         }
         waiting.settled(seq);
+        port.noteRequestEnded();
         kept.weigh(ledger.keptBytes());
         if (!onceReleased.isEmpty() || timeouts.isFirstExpired()) {
             sweep.schedule();
@@ -188,6 +189,7 @@ final class ClientLane extends Lane {
 
     private void drop(long seq) {
         waiting.drop(seq);
+        port.noteRequestEnded();
         offered = Math.min(offered, seq);
     }
 
@@ -197,7 +199,7 @@ final class ClientLane extends Lane {
         onceReleased = new ArrayList<>(0);
         due.forEach(Runnable::run);
         // After a failover or a freeze, a blank lane is the only sign that a first take is about to be repeated.
-        if (isBlank() && part.isRunning() && !part.isAwaitingRepeats() && port.lane(id) == this) {
+        if (isBlank() && part.isRunning() && !part.repeats.areAwaitedAt(port) && port.lane(id) == this) {
             port.forget(this);
         }
     }

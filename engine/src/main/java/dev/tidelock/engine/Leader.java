@@ -27,8 +27,8 @@ final class Leader implements Engine {
     private final Parts parts;
     private final Context context;
 
-    Leader(Store store, long term, long nowNanos) {
-        parts = new Parts(store, term, nowNanos);
+    Leader(Store store, long term, long nowNanos, long outageNanos) {
+        parts = new Parts(store, term, nowNanos, outageNanos);
         context = parts.context;
     }
 

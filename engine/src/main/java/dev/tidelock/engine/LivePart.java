@@ -11,6 +11,7 @@ import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,20 +19,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One deployment on a leader: its regions and ends, and the budgets that they share. */
 final class LivePart {
-    /** How long after a failover a port without requests is not yet taken to have none. */
-    private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
-
     /** Steps that serve no port, for each period of rest. A ring that turns for ever gets no more than this. */
     private static final int IDLE_STEPS = 64;
 
     final Context context;
     final PartStore store;
+    final Repeats repeats;
     final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
     long waitingBytes;
     long keptBytes;
@@ -43,13 +41,13 @@ final class LivePart {
     private final Set<Region> resting = new LinkedHashSet<>();
     private final Chore rest;
     private long idleSteps;
-    private int repeatPeriods;
     private long storedBytes;
     private boolean removed;
 
     LivePart(Context context, PartStore store) {
         this.context = context;
         this.store = store;
+        this.repeats = new Repeats(context.timers, ports.values());
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
         Map<String, Buffer> buffers = new HashMap<>();
@@ -68,7 +66,6 @@ final class LivePart {
             context.count(Counter.RECOVERED_COMMITS);
             region(commit.round().region()).commits.keep(commit);
         }
-        awaitRepeats();
         noteActivity();
     }
 
@@ -86,6 +83,10 @@ final class LivePart {
 
     OwnEnd end(int index) {
         return ends.get(index);
+    }
+
+    Collection<PortEnd> ports() {
+        return ports.values();
     }
 
     @Nullable
@@ -111,10 +112,6 @@ final class LivePart {
                         && halves.values().stream().noneMatch(BufferHalf::hasItemsOnTheirWay));
     }
 
-    boolean isAwaitingRepeats() {
-        return repeatPeriods > 0;
-    }
-
     void write(Effect effect) {
         context.journal.write(store, effect);
         int changedEnd = switch (effect) {
@@ -137,7 +134,7 @@ final class LivePart {
         }
         write(new Effect.Enter(stage));
         if (stage == Stage.RUNNING) {
-            awaitRepeats();
+            repeats.awaitAfterFreeze();
         } else {
             for (Region region : regions.values()) {
                 region.decider.giveUp();
@@ -274,19 +271,6 @@ final class LivePart {
                 end.weigh();
                 end.lane.refresh();
             }
-        }
-    }
-
-    private void awaitRepeats() {
-        if (ports.values().stream().anyMatch(port -> !port.lanes().isEmpty())) {
-            repeatPeriods++;
-            context.timers.after(REPEAT_NANOS, () -> {
-                repeatPeriods--;
-                for (PortEnd port : ports.values()) {
-                    port.lanes().forEach(ClientLane::forgetIfBlank);
-                    port.changed();
-                }
-            });
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Format;
@@ -25,9 +26,9 @@ final class Parts implements Admin, Links.Listener {
     private final Map<Long, LivePart> parts = new LinkedHashMap<>();
     private final Map<String, List<LivePart>> byConnector = new HashMap<>();
 
-    Parts(Store store, long term, long nowNanos) {
+    Parts(Store store, long term, long nowNanos, long outageNanos) {
         context = new Context(store, term, nowNanos, this);
-        store.parts().forEach(this::add);
+        store.parts().forEach(part -> add(part).repeats.awaitAfterFailover(outageNanos));
         keepLinks();
     }
 
@@ -67,6 +68,7 @@ final class Parts implements Admin, Links.Listener {
             PartStore store = context.journal.install(part);
             Holdings.fill(store, holdings, effect -> context.journal.write(store, effect));
             LivePart live = add(store);
+            live.repeats.awaitAfterFreeze();
             keepLinks();
             live.neighbours().forEach(live::greet);
         }
@@ -151,6 +153,34 @@ final class Parts implements Admin, Links.Listener {
     @Override
     public void allowRecordFormat(int version) {
         context.mayPledge = version >= Format.PLEDGES_VERSION;
+    }
+
+    @Override
+    public ByteString farewell() {
+        Messages.Farewell.Builder farewell = Messages.Farewell.newBuilder().setTerm(context.self.term());
+        for (LivePart part : parts.values()) {
+            part.ports().stream()
+                    .filter(PortEnd::isIdle)
+                    .forEach(port -> farewell.addIdlePortsBuilder()
+                            .setDeployment(part.deployment())
+                            .setName(port.definition.name()));
+        }
+        return farewell.build().toByteString();
+    }
+
+    @Override
+    public void hearFarewell(ByteString bytes) {
+        Messages.Farewell farewell = Links.parse(Messages.Farewell.parser(), bytes);
+        // A leader in between could have had requests of its own.
+        if (farewell.getTerm() + 1 == context.self.term()) {
+            for (Messages.Farewell.Port idle : farewell.getIdlePortsList()) {
+                LivePart part = parts.get(idle.getDeployment());
+                PortEnd port = part == null ? null : part.port(idle.getName());
+                if (port != null) {
+                    port.region.part.repeats.excuse(port);
+                }
+            }
+        }
     }
 
     @Override

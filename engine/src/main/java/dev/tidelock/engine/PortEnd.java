@@ -15,9 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
 final class PortEnd extends OwnEnd {
+    /** A port is idle after a whole period without a request. */
+    private static final long PERIOD_MILLIS = 1000;
+
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
+    private final Chore age;
     private int nextLane;
+    private int periodsUntilIdle;
 
     /** Lanes that keep as many bytes as they may. */
     int lanesOverLimit;
@@ -30,6 +35,7 @@ final class PortEnd extends OwnEnd {
 
     PortEnd(EndStore store, Region region, int index) {
         super(store, region, index);
+        age = new Chore(region.context.timers.afterMillis(PERIOD_MILLIS), this::age);
         for (Ledger ledger : store.ledgers()) {
             add(ledger);
         }
@@ -58,6 +64,20 @@ final class PortEnd extends OwnEnd {
         region.part.write(new Effect.ForgetClient(store.index(), lane.id));
     }
 
+    void noteRequestEnded() {
+        periodsUntilIdle = 2;
+        age.schedule();
+    }
+
+    /** Whether no client would have anything to repeat here if the term ended now, and none is likely to ask soon. */
+    boolean isIdle() {
+        return periodsUntilIdle == 0
+                && region.part.isRunning()
+                && !region.part.repeats.areAwaitedAt(this)
+                && region.context.isSaved(changedInRecord)
+                && lanes.values().stream().allMatch(lane -> lane.waiting.count() == 0);
+    }
+
     @Override
     Collection<ClientLane> lanes() {
         return lanes.values();
@@ -77,7 +97,7 @@ final class PortEnd extends OwnEnd {
     /** Just after a failover, clients have yet to repeat what they were waiting for. */
     @Override
     boolean isKnown() {
-        return !isOverLimit() && lanesInterrupted == 0 && (lanes.isEmpty() || !region.part.isAwaitingRepeats());
+        return !isOverLimit() && lanesInterrupted == 0 && (lanes.isEmpty() || !region.part.repeats.areAwaitedAt(this));
     }
 
     @Override
@@ -89,6 +109,12 @@ final class PortEnd extends OwnEnd {
     void applied(Hold use, Effect.Use effect, boolean durable) {
         ((ClientLane) requireNonNull(use.lane())).settled(use.index(), effect, durable);
         super.applied(use, effect, durable);
+    }
+
+    private void age() {
+        if (--periodsUntilIdle > 0) {
+            age.schedule();
+        }
     }
 
     private void add(Ledger ledger) {

@@ -23,7 +23,7 @@ final class Replica implements ShardState {
     }
 
     @Override
-    public Engine lead(long term, long nowNanos) {
-        return new Leader(store.copy(), term, nowNanos);
+    public Engine lead(long term, long nowNanos, long outageNanos) {
+        return new Leader(store.copy(), term, nowNanos, outageNanos);
     }
 }

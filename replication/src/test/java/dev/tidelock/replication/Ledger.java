@@ -5,6 +5,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -78,7 +79,7 @@ final class Ledger implements StateMachine {
     }
 
     @Override
-    public synchronized void becameLeader(long term) {
+    public synchronized void becameLeader(long term, Duration outage) {
         termsLed.add(term);
         leadingTerm = term;
     }

@@ -6,6 +6,7 @@ public final class Channels {
     public static final int LEADERS = 1;
     static final int CALLS = 2;
     static final int CANCELS = 3;
+    public static final int FAREWELLS = 4;
 
     private Channels() {}
 }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +27,15 @@ public final class Copy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    record Context(CatalogView view, Leaders leaders, Frames frames, Tally tally, CatalogDuty duty) {}
+    record Context(
+            CatalogView view, Leaders leaders, Frames frames, Farewells farewells, Tally tally, CatalogDuty duty) {}
 
     private final int shard;
     private final Context context;
     private final StateMachine machine;
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
+    private final AtomicReference<@Nullable ByteString> farewell = new AtomicReference<>();
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
     private volatile boolean broken;
@@ -95,6 +99,22 @@ public final class Copy {
         return broken;
     }
 
+    /** It may come before this copy is elected, or after. */
+    void hearFarewell(ByteString words) {
+        farewell.set(words);
+        passOnFarewell();
+    }
+
+    private void passOnFarewell() {
+        EngineHost current = host();
+        if (current != null) {
+            ByteString words = farewell.getAndSet(null);
+            if (words != null) {
+                current.submit(0, engine -> engine.admin().hearFarewell(words));
+            }
+        }
+    }
+
     void warmUp() {
         if (machine instanceof ShardMachine data) {
             data.warmUp();
@@ -155,6 +175,7 @@ public final class Copy {
             EngineHost next = new EngineHost(shard, term, engine, fences, this, context.tally());
             host = next;
             elected(term);
+            passOnFarewell();
             next.start();
         }
 
@@ -187,6 +208,11 @@ public final class Copy {
                 broken = true;
                 context.leaders().deposed(shard);
             }
+        }
+
+        @Override
+        public void retired(ByteString words) {
+            context.farewells().send(shard, words);
         }
 
         @Override

@@ -47,6 +47,9 @@ public final class EngineHost implements Leadership {
 
         /** The engine has thrown. It runs no more, so this copy must give up the lead. */
         void broke(EngineHost host);
+
+        /** The term is over, and the engine has not thrown. */
+        void retired(ByteString farewell);
     }
 
     private final int shard;
@@ -65,13 +68,16 @@ public final class EngineHost implements Leadership {
 
     // Guarded by turning.
     private final Map<String, Long> fences;
+    private final Engine engine;
     private final Turns turns;
+    private boolean broken;
     /** Zero unless the engine's thread sleeps. */
     private long sleepsUntilNanos;
 
     EngineHost(int shard, long term, Engine engine, Map<String, Long> fences, Surroundings surroundings, Tally tally) {
         this.shard = shard;
         this.term = term;
+        this.engine = engine;
         engine.admin()
                 .limitStoredBytes(Math.max(
                         Limits.KEPT_BYTES + Limits.KEPT_BYTES / 4,
@@ -280,6 +286,9 @@ public final class EngineHost implements Leadership {
         turning.lock();
         try {
             serve(surroundings.group());
+            if (!broken) {
+                surroundings.retired(engine.admin().farewell());
+            }
         } catch (RuntimeException | Error e) {
             broke(e);
         } finally {
@@ -296,6 +305,7 @@ public final class EngineHost implements Leadership {
                 shard,
                 term,
                 cause);
+        broken = true;
         end();
         tally.engineFailures.increment();
         surroundings.broke(this);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,8 +127,8 @@ final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public synchronized void becameLeader(long term) {
-        leading.began(term, state.lead(term, EngineHost.nowNanos()), fences);
+    public synchronized void becameLeader(long term, Duration outage) {
+        leading.began(term, state.lead(term, EngineHost.nowNanos(), outage.toNanos()), fences);
     }
 
     @Override

@@ -46,9 +46,9 @@ final class Lockstep {
         private final Deque<Turn> uncommitted = new ArrayDeque<>();
         private boolean deposed;
 
-        private Host(ShardState log) {
+        private Host(ShardState log, long outageMillis) {
             this.log = log;
-            this.engine = log.lead(++terms, millis * Clock.MILLISECOND);
+            this.engine = log.lead(++terms, millis * Clock.MILLISECOND, outageMillis * Clock.MILLISECOND);
             engine.admin().allowRecordFormat(Format.VERSION);
         }
 
@@ -119,7 +119,12 @@ final class Lockstep {
 
     /** Starts a new term. The old leader stands still, and can never commit again. */
     void elect(int shard) {
-        Host old = hosts.put(shard, new Host(requireNonNull(logs.get(shard))));
+        elect(shard, 0);
+    }
+
+    /** As if the shard had been without a leader for so long. */
+    void elect(int shard, long outageMillis) {
+        Host old = hosts.put(shard, new Host(requireNonNull(logs.get(shard)), outageMillis));
         if (old != null) {
             old.deposed = true;
         }

@@ -1,0 +1,86 @@
+package dev.tidelock.engine;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Waits for one part's clients to repeat the requests that a failover or a freeze has erased. Meanwhile a port without
+ * requests is not taken to have none.
+ *
+ * <p>A client's return does not end the wait: over HTTP, each of its requests comes back by a way of its own.
+ */
+final class Repeats {
+    private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+
+    /** For a client that is looking for the leader to find it, open the port and repeat. */
+    private static final long SHORTEST_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** From the fault. A leader that is cut off may keep its clients for 1.3 s, and only then do they begin to look. */
+    private static final long ALL_BACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1700);
+
+    /** After an outage this long, clients look for the leader less often. */
+    private static final long EAGER_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2000);
+
+    private final Timers timers;
+    private final Collection<PortEnd> ports;
+
+    /** Ports at which the last leader may have had requests. */
+    private final Set<PortEnd> unaccountedFor = new HashSet<>(0);
+
+    private int waitsAtAllPorts;
+
+    /** @param ports a live view */
+    Repeats(Timers timers, Collection<PortEnd> ports) {
+        this.timers = timers;
+        this.ports = ports;
+    }
+
+    boolean areAwaitedAt(PortEnd port) {
+        return waitsAtAllPorts > 0 || (!unaccountedFor.isEmpty() && unaccountedFor.contains(port));
+    }
+
+    /** The part has been installed, or thawed. */
+    void awaitAfterFreeze() {
+        awaitAtAllPorts(LONGEST_NANOS);
+    }
+
+    /** Clients count from the fault, so a slow takeover has used up some of their time. */
+    void awaitAfterFailover(long outageNanos) {
+        if (hasClients()) {
+            awaitAtAllPorts(SHORTEST_NANOS);
+            unaccountedFor.addAll(ports);
+            long waitNanos = outageNanos < EAGER_SEARCH_NANOS
+                    ? Math.clamp(ALL_BACK_NANOS - outageNanos, SHORTEST_NANOS, LONGEST_NANOS)
+                    : LONGEST_NANOS;
+            timers.after(waitNanos, () -> ports.forEach(this::excuse));
+        }
+    }
+
+    /** Nothing is left to repeat at the port, unless it was on its way when the last term ended. */
+    void excuse(PortEnd port) {
+        if (unaccountedFor.remove(port)) {
+            reconsider(port);
+        }
+    }
+
+    private void awaitAtAllPorts(long nanos) {
+        if (hasClients()) {
+            waitsAtAllPorts++;
+            timers.after(nanos, () -> {
+                waitsAtAllPorts--;
+                ports.forEach(Repeats::reconsider);
+            });
+        }
+    }
+
+    private boolean hasClients() {
+        return ports.stream().anyMatch(port -> !port.lanes().isEmpty());
+    }
+
+    private static void reconsider(PortEnd port) {
+        port.lanes().forEach(ClientLane::forgetIfBlank);
+        port.changed();
+    }
+}
