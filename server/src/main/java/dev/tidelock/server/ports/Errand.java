@@ -19,7 +19,6 @@ final class Errand {
 
     private static final long FIRST_PAUSE_MILLIS = 5;
     private static final long LONGEST_PAUSE_MILLIS = 100;
-    private static final long WATCH_MILLIS = 200;
 
     private final Forwarder forwarder;
     private final Ports ports;
@@ -30,7 +29,7 @@ final class Errand {
     private final CompletableFuture<Response> result = new CompletableFuture<>();
 
     private @Nullable CompletableFuture<Response> attempt;
-    private @Nullable Future<?> watch;
+    private Runnable stopWatching = () -> {};
     private int attemptsEnded;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
     private boolean mayHaveHappened;
@@ -77,7 +76,8 @@ final class Errand {
     private void send(Route route) {
         Server leader = ports.leader(route.shard());
         if (leader == null) {
-            retry("shard " + route.shard() + ", which runs the port, has no leader that this server can reach");
+            obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach";
+            var _ = ports.awaitLeader(route.shard()).thenRunAsync(this::locate, thread);
             return;
         }
         obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
@@ -86,8 +86,7 @@ final class Errand {
                 leader, client, route, batch.withTimeout(remaining), Duration.ofNanos(remaining + GRACE_NANOS), thread);
         attempt = sent;
         int number = attemptsEnded;
-        watch = thread.scheduleWithFixedDelay(
-                () -> followLeader(route.shard(), leader), WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        stopWatching = ports.onSuccessor(route.shard(), leader, () -> thread.execute(() -> followSuccessor(number)));
         var _ = sent.whenCompleteAsync(
                 (response, thrown) -> {
                     if (number == attemptsEnded) {
@@ -98,10 +97,8 @@ final class Errand {
                 thread);
     }
 
-    /** A paused leader neither answers nor closes its connection, so only news of its successor moves the request. */
-    private void followLeader(int shard, Server asked) {
-        Server leader = ports.leader(shard);
-        if (leader != null && !leader.id().equals(asked.id())) {
+    private void followSuccessor(int attemptNumber) {
+        if (attemptNumber == attemptsEnded) {
             endAttempt();
             mayHaveHappened = true;
             locate();
@@ -149,9 +146,7 @@ final class Errand {
         if (ended != null && !ended.isDone()) {
             ended.cancel(false);
         }
-        if (watch != null) {
-            watch.cancel(false);
-        }
+        stopWatching.run();
     }
 
     private long remainingNanos() {

@@ -22,6 +22,7 @@ public final class Ports {
     private final Directory directory;
     private final Metrics metrics;
     private final LeaderWatch leaderWatch = new LeaderWatch(shard -> leader(shard) != null);
+    private final SuccessorWatch successorWatch = new SuccessorWatch(this::leader);
 
     public Ports(Venue member, Metrics metrics) {
         this.member = member;
@@ -94,6 +95,11 @@ public final class Ports {
             return null;
         }
         return leader;
+    }
+
+    /** See {@link SuccessorWatch#onSuccessor}. */
+    Runnable onSuccessor(int shard, Server leader, Runnable action) {
+        return successorWatch.onSuccessor(shard, leader, action);
     }
 
     void doubt(int shard) {
