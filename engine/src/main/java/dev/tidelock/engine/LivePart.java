@@ -220,7 +220,9 @@ final class LivePart {
     void greet(int neighbour) {
         for (Region region : regions.values()) {
             region.tree.greet(neighbour);
-            region.voter.greet();
+            if (region.tree.neighbours().contains(neighbour)) {
+                region.voter.noteNewWay();
+            }
         }
         halves.values().stream().filter(half -> half.peer == neighbour).forEach(BufferHalf::greet);
     }

@@ -17,6 +17,12 @@ final class MirrorEnd extends LiveEnd {
     private boolean blocked = true;
     private boolean certain;
 
+    /**
+     * Rounds that began before this mirror did may still hold the end. Their decider has forgotten what they hold, so a
+     * round that it began now would fall short, and cross the route four times for nothing.
+     */
+    private boolean heldFromBefore = true;
+
     /** When a lower decider last used the end, on the clock of {@link Context#ticket}. */
     long busyTicket;
 
@@ -28,6 +34,7 @@ final class MirrorEnd extends LiveEnd {
         blocked = offer.getBlocked();
         certain = offer.getCertain();
         offeredOwner = offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
+        heldFromBefore &= offeredOwner != null;
         if (offer.getBusy()) {
             busy = true;
             busyTicket = region.context.ticket();
@@ -70,7 +77,7 @@ final class MirrorEnd extends LiveEnd {
 
     @Override
     boolean isBlocked() {
-        return blocked || broken || piece.votes.isPassedOver();
+        return blocked || heldFromBefore || broken || piece.votes.isPassedOver();
     }
 
     @Override

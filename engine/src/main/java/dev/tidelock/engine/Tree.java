@@ -112,6 +112,7 @@ final class Tree {
             path = bestPath;
             rootRank = best.map(Messages.Standing::getRootRank).orElse(ownRank);
             neighbours.forEach(this::greet);
+            region.voter.noteNewWay();
             if (newParent) {
                 region.context.count(Counter.TREE_CHANGES);
                 region.offers.restart();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ final class Voter {
         this.context = region.context;
         this.pledges = new Pledges(region);
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
-        this.askNow = new Chore(context.reporting::add, this::ask);
+        this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
     }
 
     /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
@@ -122,9 +123,9 @@ final class Voter {
         ask.schedule();
     }
 
-    /** A link has come up. Ports that are being recalled serve nobody, so that is not left until the next period. */
-    void greet() {
-        if (!recalls.isEmpty()) {
+    /** A way to the decider may have opened. What is in doubt serves nobody, so it is not left until the next period. */
+    void noteNewWay() {
+        if (isInDoubt()) {
             askNow.schedule();
         }
     }
@@ -254,16 +255,24 @@ final class Voter {
     }
 
     private void ask() {
+        askAbout(share -> share.old);
+        inDoubt.values().forEach(share -> share.old = share.voted);
+        if (isInDoubt() && region.part.isAlive()) {
+            ask.schedule();
+        }
+    }
+
+    private void askAbout(Predicate<Share> due) {
         recalls.values().forEach(Recall::askIfReady);
         inDoubt.forEach((round, share) -> {
-            if (share.old && share.decisionRoute == null) {
+            if (due.test(share) && share.decisionRoute == null) {
                 context.count(Counter.QUESTIONS);
                 askDecider(Wire.notice(Messages.Notice.Kind.QUESTION, round), share.record.route());
             }
-            share.old = share.voted;
         });
-        if (!(inDoubt.isEmpty() && recalls.isEmpty()) && region.part.isAlive()) {
-            ask.schedule();
-        }
+    }
+
+    private boolean isInDoubt() {
+        return !(inDoubt.isEmpty() && recalls.isEmpty());
     }
 }
