@@ -16,6 +16,7 @@ import dev.cel.common.types.SimpleType;
 import dev.cel.compiler.CelCompilerBuilder;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
+import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -57,6 +58,15 @@ public final class Expressions {
             return Optional.empty();
         } catch (IllegalArgumentException e) {
             return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Loads the library, which the first expression to be compiled and the first to be run would wait for. */
+    public static void warmUp() {
+        try {
+            var _ = compile("{'large': value.size > 1}", List.of(ITEM)).apply(Value.json("{\"size\": 2}"));
+        } catch (ExpressionException e) {
+            throw new IllegalStateException(e);
         }
     }
 

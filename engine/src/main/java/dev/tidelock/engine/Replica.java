@@ -18,6 +18,11 @@ final class Replica implements ShardState {
     }
 
     @Override
+    public long installs() {
+        return store.installs();
+    }
+
+    @Override
     public Snapshot snapshot() {
         return store.copy()::writeTo;
     }

@@ -19,6 +19,9 @@ public interface ShardState {
     /** Applies a committed {@link Turn#record}. The leader's copy applies them too. */
     void apply(ByteString record);
 
+    /** Grows with each part that is installed or restored. */
+    long installs();
+
     /** Captures the state quickly. The result may be written out by another thread while records are applied. */
     Snapshot snapshot();
 

@@ -18,9 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This server's copy of one shard, or of the catalog, from its start until it is closed. */
 public final class Copy {
+    private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
 
     /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
     public interface CatalogDuty {
@@ -35,6 +38,7 @@ public final class Copy {
     private final StateMachine machine;
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
+    private final Standby standby = new Standby();
     private final AtomicReference<@Nullable ByteString> farewell = new AtomicReference<>();
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
@@ -112,6 +116,17 @@ public final class Copy {
             if (words != null) {
                 current.submit(0, engine -> engine.admin().hearFarewell(words));
             }
+        }
+    }
+
+    /** From the steward's thread, now and then. */
+    void keepWarm() {
+        if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading)) {
+            Thread.ofPlatform()
+                    .name("warm-up-" + shard)
+                    .daemon()
+                    .uncaughtExceptionHandler((_, e) -> LOG.warn("Could not warm up shard {}", shard, e))
+                    .start(data::warmUp);
         }
     }
 

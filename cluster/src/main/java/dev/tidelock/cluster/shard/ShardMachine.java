@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.automaton.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
@@ -40,6 +41,7 @@ final class ShardMachine implements StateMachine {
     private final Map<String, Long> fences = new HashMap<>();
     private ShardState state;
     private volatile boolean used;
+    private volatile long installs;
 
     ShardMachine(int shard, Leading leading) {
         this.leading = leading;
@@ -70,6 +72,11 @@ final class ShardMachine implements StateMachine {
         return used;
     }
 
+    /** See {@link ShardState#installs}. Any thread may ask. */
+    long installs() {
+        return installs;
+    }
+
     @Override
     public synchronized void apply(ByteBuffer record) {
         byte kind = record.get();
@@ -84,6 +91,7 @@ final class ShardMachine implements StateMachine {
             }
             default -> throw new IllegalStateException("a record of kind " + kind + " needs a later release");
         }
+        installs = state.installs();
     }
 
     @Override
@@ -115,6 +123,7 @@ final class ShardMachine implements StateMachine {
         }
         used = !fences.isEmpty();
         state = ShardState.restore(snapshot);
+        installs = state.installs();
     }
 
     /** Runs a turn of an engine on a copy of the state, and throws both away. Any thread. */
@@ -124,6 +133,8 @@ final class ShardMachine implements StateMachine {
             engine = state.lead(1, EngineHost.nowNanos());
         }
         var _ = engine.turn(EngineHost.nowNanos());
+        // Even if no fragment here has an expression, those that it will be offered may.
+        Expressions.warmUp();
     }
 
     @Override

@@ -24,6 +24,7 @@ public final class Store {
     private final Map<Long, PartStore> parts = new LinkedHashMap<>();
     private @Nullable PartStore selected;
     private long stepLimit;
+    private long installs;
 
     public Store(int shard) {
         this.shard = shard;
@@ -35,6 +36,11 @@ public final class Store {
 
     public long stepLimit() {
         return stepLimit;
+    }
+
+    /** Counts the parts that were installed in this object. It is not saved. */
+    public long installs() {
+        return installs;
     }
 
     public Collection<PartStore> parts() {
@@ -50,6 +56,7 @@ public final class Store {
             case Effect.Select select -> selected = part(select.deployment());
             case Effect.ReserveSteps reserve -> stepLimit = reserve.limit();
             case Effect.Install install -> {
+                installs++;
                 selected = new PartStore(install);
                 parts.put(install.part().deployment(), selected);
             }
