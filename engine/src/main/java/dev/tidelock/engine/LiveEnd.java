@@ -54,6 +54,7 @@ abstract class LiveEnd {
     boolean unreported;
     boolean busy;
     boolean offeredBlocked;
+    boolean releaseIsAwaited;
     boolean contentUnreported;
 
     @Nullable

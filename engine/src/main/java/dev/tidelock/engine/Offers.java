@@ -38,6 +38,13 @@ final class Offers {
         send.schedule();
     }
 
+    /** The tree has mended, and its decider can use no end until it hears that the rounds from before have let go. */
+    void noteNewPath() {
+        for (Piece piece : region.subtree.pieces()) {
+            piece.ends.forEach(end -> end.releaseIsAwaited = end.knownOwner() != null);
+        }
+    }
+
     void reportPieces() {
         send.schedule();
     }
@@ -126,6 +133,10 @@ final class Offers {
         // How far a decider has got with an end that it still holds matters to nobody else.
         if (owner == null || !owner.equals(end.reportedOwner) || offer.getBusy() || end.reasons > 0) {
             hurry(Urgency.SOON);
+        }
+        if (owner == null && end.releaseIsAwaited) {
+            end.releaseIsAwaited = false;
+            hurry(Urgency.NOW);
         }
         end.reportedOwner = owner;
         if (owner != null) {

@@ -113,6 +113,7 @@ final class Tree {
             rootRank = best.map(Messages.Standing::getRootRank).orElse(ownRank);
             neighbours.forEach(this::greet);
             region.voter.noteNewWay();
+            region.offers.noteNewPath();
             if (newParent) {
                 region.context.count(Counter.TREE_CHANGES);
                 region.offers.restart();

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Stories in which a seeded run once found a fault. */
+/** Stories in which a seeded or measured run once found a fault. */
 class RecoveryTest {
     @Test
     void aDeposedWritingHalfIgnoresCreditForItsSuccessorsItems() {
@@ -25,6 +27,30 @@ class RecoveryTest {
         out.take();
         cluster.run(300);
         assertThat(out.taken).containsExactly(Service.item(7));
+    }
+
+    /** The pauses end at different points of the voter's period of asking. */
+    @ParameterizedTest
+    @ValueSource(longs = {700, 725, 750, 775})
+    void aRouteThatLostADecisionMendsWithoutATimerOrAWastedRound(long pauseMillis) {
+        Lockstep cluster =
+                new Lockstep("(in, out) { sync(in, a) sync(a, b) sync(b, c) sync(c, out) }", "in=0 a=1 b=2 c=3 out=4");
+        Service in = cluster.open("in");
+        Service out = cluster.open("out");
+        out.take();
+        out.take();
+        in.put(Service.item(1));
+        cluster.runUntil(100, () -> cluster.count("negotiated_steps") == 1);
+        cluster.host(1).paused = true;
+        cluster.run(pauseMillis);
+        in.put(Service.item(2));
+        assertThat(out.taken).isEmpty();
+
+        cluster.elect(1);
+
+        cluster.runUntil(35, () -> out.completions() == 2);
+        assertThat(out.taken).containsExactly(Service.item(1), Service.item(2));
+        assertThat(cluster.count("aborted_rounds")).isZero();
     }
 
     @Test
