@@ -149,8 +149,10 @@ public final class Leaders {
         Belief belief = belief(shard);
         long now = System.nanoTime();
         synchronized (belief) {
-            // A lower term wins over a long silence: a shard that an operator recovered may have gone back.
-            if (term >= belief.term || now - belief.confirmedNanos > 2 * QUIET_NANOS) {
+            // A lower term wins over a long silence: a shard that an operator recovered may have gone back. But a
+            // leader never hears from itself, so it would believe a predecessor that has woken up, and for good.
+            boolean rivalsThisServer = ownTerms.containsKey(shard) && !server.equals(transport.serverId());
+            if (term >= belief.term || (!rivalsThisServer && now - belief.confirmedNanos > 2 * QUIET_NANOS)) {
                 belief.server = server;
                 belief.term = term;
                 belief.confirmedNanos = now;

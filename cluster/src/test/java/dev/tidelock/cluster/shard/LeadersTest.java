@@ -25,6 +25,23 @@ class LeadersTest {
     }
 
     @Test
+    void aLeaderIgnoresTheClaimOfAPredecessorThatWakesUp() throws IOException, InterruptedException {
+        try (Transport transport = start("s1")) {
+            Leaders leaders = new Leaders(transport, new CatalogView(Catalogs.crowd(3)));
+            leaders.elected(Shard.CATALOG, 3);
+            leaders.claimed(1, "s2", 3);
+            // Long enough for a lower term to be believed.
+            Thread.sleep(Duration.ofMillis(1100));
+
+            leaders.claimed(Shard.CATALOG, "s0", 2);
+            leaders.claimed(1, "s0", 2);
+
+            assertThat(leaders.lastKnown(Shard.CATALOG)).isEqualTo("s1");
+            assertThat(leaders.lastKnown(1)).isEqualTo("s0");
+        }
+    }
+
+    @Test
     void aLostServerStartsASearchForTheShardsThatItLedButNotForTheCatalog() throws IOException {
         Catalog catalog = Catalogs.edited(Catalogs.crowd(3), edit -> {
             edit.put(Shard.of(Shard.CATALOG, "", false, null, List.of("s0", "s1")));
