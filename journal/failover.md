@@ -107,3 +107,63 @@ Killing a machine's 25 servers once made a put wait 2.4 s, against 540 ms for a 
 | If the machine led the catalog, every reserve server searches at once. | See [the catalog](catalog.md#a-change-of-the-catalog-stalled-crowded-machines). Fixed. |
 | Closing streams and shaking hands take branches that the compiler had left out. | 293 deoptimisations in the 700 ms around one takeover, whose clients were back 330 to 510 ms after it. Not addressed. |
 | Starting the engine | 12 to 76 ms, so not the cause. |
+
+## The hold on steps that rest on an absence
+
+**Problem.** A new leader held such steps for 1 s from its takeover, so that clients could repeat their requests. After a slow takeover the
+[audit](independent-check.md#the-fourth-check-parcels-upgrades-and-absences) measured 2.17 and 2.43 s.
+
+A traced build showed when each reader's first take reached the new leader. The Java rows are Quaymark on nine servers, with 70 to 100 readers a shard.
+
+| Case | Takeover, ms after the fault | Last take, ms after the takeover |
+|---|---|---|
+| Java, a pause, 3,000 puts a second on 10 cores | 550 to 590 | 70 to 145 |
+| Java, a pause, 25,000 on 10 cores that a build shared | 550 to 620 | 140 to 1,045 |
+| Java, a pause after recurring stalls, 20,000 | 1,330 to 1,370 | 80 to 145 |
+| Java, a cut after recurring stalls; the old leader kept its clients for 1.25 s | About 1,360 | 110 to 130 |
+| HTTP through a surviving server, the audit's five faults | | 425; 25 since 5e1fad2 |
+
+So a quick takeover may need the whole second, because the clients are still shaking hands. A slow one does not: they began at 400 ms.
+Python and TypeScript have the same timers, and were not traced.
+
+| Option | Verdict |
+|---|---|
+| End the hold 1.7 s after the fault, and keep it between 0.4 and 1 s | Chosen (da28bc0). It is unchanged for takeovers within 0.7 s. After 2 s it is a whole second again, since clients then search less often. |
+| Let a leader whose term ends name its idle ports to the next | Chosen. It knows that nothing waited there, so 0.4 s covers only requests on their way. A lost message costs time alone. |
+| End a port's hold when all its clients are back | Rejected on paper. Over HTTP, one take's return says nothing about the next, and an idle gRPC writer does not notice a pause at all. |
+| Log which ports are idle | Rejected on paper. A leader that is cut off accepts takes for 0.6 s and can log none of them. |
+
+With seed 5202 and 23 faults, side by side on four cores each, the pause after recurring stalls cost 2.41 s before and 1.82 s after. A deaf server cost up to
+1.95 s before and 1.20 after. **The aim of 1 s is still missed** for these steps after a kill (1.2 s) and a pause (1.6 s). Two failovers in a row still add up.
+
+## Steps that resumed long after their shard
+
+**Problem.** A successor led after 0.6 s, but puts across cuts waited up to 3.3 s in the audit's corridors, and once 1,597 ms on 80 machines. The suspects were timers in series.
+A build that logged each link, tree change and slow turn found these instead:
+
+| Cause | How it showed | Change |
+|---|---|---|
+| A server that had never run an expression loaded the CEL library in its first turn as leader. | That turn took 245 ms on free cores. It took 1,059 and 1,591 ms in the two traced corridor waits of 1.9 and 2.5 s. | Followers rehearse a turn after each deploy (6275014). |
+| A decider planned on ends that its own earlier rounds still held, since a mended tree has new mirrors. | The round fell short, which costs four crossings of the route. | Such ends are blocked until they are free (7113305). |
+| Voters asked for lost decisions every 100 ms, and a release could wait 15 ms at each hop. | Up to 120 ms between a mended tree and the first step. | Both go at once when the path changes (7113305, 7b6709c). |
+| An HTTP request looked for a new leader every 200 ms. | See the table above. | One timer for all, every 25 ms (5e1fad2). |
+
+The first probably explains the 80 machines, where a shard may have no filter, and the two first takeovers further up. It was not traced there.
+Links came up within 50 ms of a takeover on free cores and recalls took 100 ms at most. No parcel or 3 s limit on votes was at fault. No election timer changed.
+
+Longest wait of a put in milliseconds, with round trips of 4, 10 and 12 ms, on a shared 32-core machine:
+
+| Run | Faults each | 2f0e342 | 7b6709c |
+|---|---|---|---|
+| One `clearance` on three servers and four cores, 3,000 a second; its decider's server pauses | 5 | 1,139 to 1,499, median 1,401 | 807 to 877, median 836 |
+| The audit's corridors on four cores, seed 5203, pauses and cuts | 14 and 13 | 1,030 to 3,140, three over 2,000 | 750 to 1,510 |
+| Quaymark at 2,000, nine servers on 14 cores, each paused in turn | 9 | 639 to 811, median 716 | 643 to 806, median 659 |
+| The same at 20,000 | 9 | 741 to 2,261, median 1,011 | 766 to 1,237, median 868 |
+| The same at 3,000, both at once on seven cores each | 9 | 918 to 1,417, median 1,204 | 872 to 1,237, median 1,057 |
+
+What remains is 500 ms of silence, 50 to 100 for the election, and clients and backlog on cold code. A mended route is still crossed five or six times before its
+first answer. Keeping the tree through a failover would save two of those, and was not tried.
+
+**Found on the way.** The 2,261 met a move of copies that should not have begun. A paused leader of the catalog woke and repeated its claim. Its successor believed it, since a
+leader never confirms itself, and sent its own heartbeats there. A minute later it replaced itself as silent. That happened in all eight Quaymark runs
+that paused the catalog's leader twice and lasted long enough. A leader now ignores claims of lower terms (94e02bd), and one more such run moved nothing.
