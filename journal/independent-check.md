@@ -162,6 +162,63 @@ Found:
 buffers stayed near 194 MiB, 905 streams were cancelled, and its outcomes were intact. Meanwhile `bench` held 1,000 puts a second on
 the same servers, 1% of them of 200 KB, with a longest wait of 208 ms and no violation. This was one run, by a script that is not in `audit/`.
 
+## The fifth check: the shorter hold
+
+The product's code was that of fd44dd8. **On a starved machine `lossy` lost items while takes were waiting** (finding 13). No run doubled,
+half-applied or misordered an item. Runs had 13 of the 32 cores unless the table says otherwise, and the machine's load was 11 to 50.
+
+The audit had never judged a high put that waits, nor gRPC. The new suite `presences` keeps takes and high puts waiting, half of them
+through the Python client.
+
+| Run | Seed | Faults | Requests | Longest wait | Exit |
+|---|---|---|---|---|---|
+| All | 6301 | 19 | 451,289 | 1.55 s, a site cut off | 0 |
+| Corridors | 6302 | 21 | 238,447 | 1.12 s, a pause | 0 |
+| Corridors, upgraded from 3e7cf06 | 6303 | 19 | 205,595 | 0.94 s, a pause | 0 |
+| Absences | 6304 | 20 | 79,831 | 1.74 s, a cut | 0 |
+| Presences | 6305 | 30 | 179,129 | 5.06 s; 0.96 s with a gRPC reader | 1, a crash of the checker; its record gave 4 |
+| Presences, also with redeploys and faults of all servers | 6307 | 25 | 135,550 | 4.09 s; 1.43 s with a gRPC reader | 4 |
+| Presences, upgraded from 3e7cf06 | 6308 | 20 | 122,567 | 4.14 s; 0.97 s with a gRPC reader | 4 |
+| Presences | 6310 | 20 | 120,926 | 1.37 s with a gRPC reader | 0 |
+| Presences, with servers and clients on 4 cores | 6309 | 14 | 81,545 | 2.05 s with a gRPC reader, a cut | **1: finding 13** |
+| Presences against 3e7cf06, on 9 cores | 6311 | 18 | 111,311 | 0.88 s with a gRPC reader | 1, the checker's error |
+| Presences against a build whose hold is 1 ms | 6306 | 9 | 59,531 | | 1, the same crash; its record gave 1 |
+
+The last was caught 70 times, under each of kill, pause, cut and `terminate`. Only two of those were over HTTP.
+In the four runs of fd44dd8 on 13 cores, 54 to 286 steps of each run stalled after `terminate` while a request was known to wait. Few were at quiet ports.
+
+`bench` ran the same two connectors through the Java client beside those four and 6309. None of its 110,550 items was lost, and a low put flowed only in
+a run's first second or after its load. Beside 6306 it lost 68, which `verify` reported and `bench` did not. That script is not in `audit/`.
+
+The checker was changed twice after a failed run, and neither change has been reviewed:
+
+- Puts at a `lossy` with an HTTP reader are no longer timed. They waited out a pause or a cut behind a take that was stuck at that server, as promise 4 requires.
+  Judged so, 6305, 6307 and 6308 miss no limit.
+- A request now stops counting at its timeout, not when its answer is read. Both reports of 6311 fell in those 30 ms. The 47 of 6309 remain.
+
+Found:
+
+13. **A client that is slow to repeat outlasts the hold.** In 6309, 25 items were lost and 17 low puts flowed while the Python client's calls had been open for
+    3 s or more. Five more such steps came before any fault. One starved Python process ran all the suite's clients.
+
+    | Fault | Takeover | Wrong steps answered | Waiting calls served |
+    |---|---|---|---|
+    | A cut: 20 items, 16 low puts | 0.9 s after the stall began | From 0.95 s after the takeover | From 1.5 to 2.0 s after it |
+    | `terminate`: 5 items, 1 low put | 0.1 and 0.4 s after the signal | From 1.15 s after the later one | 1.45 s after it |
+
+    The holds were about 0.9 and 1 s, so the earlier 1 s would probably not have been enough either. 3e7cf06 was not run on four cores. The docs say that a late
+    repeat counts as new, but also that promises 1 to 4 "depend on no clock", and the interface has no such exception.
+14. **An HTTP request stops counting when the server that holds it fails**, even if it had reached a leader that stays well. Its client hears nothing until the
+    timeout or the end of the fault. With two requests outstanding, faults of one server in 6305, 6307 and 6308 lost 8 items and let 13 low puts pass. Each time,
+    every request was at the failing server or had just timed out, so the audit does not count them. 3e7cf06 does the same (7 and 13). This is what is left of
+    finding 3. The docs excuse only a take that is stuck "on the way".
+
+Of the earlier findings:
+
+- 10 did not recur. Held puts waited at most 1.25 s after a kill and 1.74 s after a pause or a cut, and 0.54 s after `terminate`.
+- 11 did not recur in 40 faults, though on 13 cores and not 8.
+- 12 did not recur, not even on four cores in 6309. Its own conditions, the whole suite on six cores, were not repeated.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import gc
+import importlib.util
 import os
 import resource
 import shutil
@@ -16,6 +17,7 @@ from random import Random
 from .cases import SUITES, Case
 from .cluster import TIDELOCK, Cluster, Stuck
 from .drive import drive
+from .exposure import exposures
 from .faults import KINDS, Plan
 from .judge import judge
 from .planting import plant_errors
@@ -40,6 +42,10 @@ def _options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.upgrade_from and (options.only != "faults" or "terminate" not in options.faults):
         parser.error("--upgrade-from needs --only faults, and terminate among the faults")
+    streams = any(role.streams for case in SUITES[options.suite].cases for role in case.roles)
+    if streams and not options.record and not importlib.util.find_spec("tidelock"):
+        parser.error("this suite needs the Python client: run clients/python/build, "
+                     "and put clients/python/target/venv/bin first in PATH")
     return options
 
 
@@ -86,6 +92,8 @@ def _report(record: Record, cases: list[Case], findings: list[Finding]) -> int:
         print(f"{len(record.exchanges)} requests, by status {dict(Counter(e.status for e in record.exchanges))}")
         print(f"{len(operations)} operations, {len({each.step for each in operations} - {None})} steps, "
               f"{len(cases)} connectors, {len(record.faults)} faults")
+        for kind, counts in exposures(record, operations, cases).items():
+            print(f"Stalled by {kind} while a request waited: {dict(sorted(counts.items()))}")
         print(f"Longest wait of a put on the surviving side, and the machine's load on {os.cpu_count()} cores:")
     for fault, wait_s, put in longest_waits(record, operations, cases):
         print(f"  {fault.kind:14} {','.join(fault.victims):6} {wait_s:5.2f} s  load {fault.machine_load:5.1f}  {put}")

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 
 from .clients import Role
 from .meanings import (Meaning, alternates, buffer, carries, conserves, in_turn, latest, loses_only_unread,
-                       loses_only_when_full, passes_if, prefers_buffer, shapes)
+                       loses_only_when_full, passes_if, prefers_buffer, prefers_writer, shapes)
 from .record import Operation
 
 
@@ -19,6 +19,7 @@ class Case:
     runs_dry: bool = True
     spread: str = ""  # Nodes that each get a machine.
     timed: bool = False  # Its puts are always enabled, so a wait is the cluster's own.
+    waiting_port: str = ""  # Requests always wait here, and the first role sets off the steps that must heed them.
 
 
 def treo(ports: str, body: str) -> str:
@@ -144,6 +145,29 @@ def _absences(sites: str) -> list[Case]:
     ]
 
 
+def _presences(sites: str, quiet: bool, streams: bool) -> list[Case]:
+    """No step may rest on "nothing waits". At a quiet port, requests wait for seconds while none comes or ends.
+
+    With an HTTP reader a put is not timed: it must wait for as long as the oldest take is stuck at a failing server.
+    """
+    label = f"{'quiet' if quiet else 'busy'}-{'grpc' if streams else 'http'}-{sites}"
+    pacer = Role("put", "in", window=1, pause_s=0.2 if quiet else 0.03, rest_s=2.1 if quiet else 0.04, steady=True)
+    waiter = Role("take", "out", window=2 if quiet else 40, pause_s=0.005, steady=True, streams=streams)
+    return [
+        Case(f"lossy-{label}", treo("in, out", "lossy(in, out)"), [pacer, waiter],
+             [shapes("in", "in out"), carries("in", "out"), loses_only_unread("in", "out")],
+             dict(zip(["in", "out"], sites)), runs_dry=False, timed=streams, waiting_port="out"),
+        Case(f"priority-{label}", treo("high, low, out", "prioritymerger(high, low, out)"),
+             [replace(pacer, method="take", port="out"), replace(waiter, method="put", port="high"),
+              Role("put", "low", steady=True)],
+             [shapes("high out", "low out"), carries("high low", "out"), prefers_writer("high", "out")],
+             dict(zip(["low", "high", "out"], sites)), runs_dry=False, waiting_port="high"),
+    ]
+
+
+_PLACEMENTS = ["aaa", "bbb", "ccc", "abc", "bca", "cab"]
+
+
 @dataclass(frozen=True)
 class Suite:
     servers: int
@@ -153,6 +177,7 @@ class Suite:
 SUITES = {
     "all": Suite(6, CASES),
     "corridors": Suite(12, _CORRIDORS + [case for case in CASES if case.name.endswith("-cut") and not case.timed][:4]),
-    "absences": Suite(3, _TIMED + [case for sites in ["aaa", "bbb", "ccc", "abc", "bca", "cab"]
-                                   for case in _absences(sites)]),
+    "absences": Suite(3, _TIMED + [case for sites in _PLACEMENTS for case in _absences(sites)]),
+    "presences": Suite(3, [case for sites in _PLACEMENTS for quiet in (False, True) for streams in (False, True)
+                           for case in _presences(sites, quiet, streams)]),
 }

@@ -24,6 +24,8 @@ class Role:
     steady: bool = False
     spoiled_share: float = 0  # Of items, which then lack the field `n`.
     once: bool = False  # It does one operation, and is from then on known but absent.
+    rest_s: float = 0  # Added to each random pause.
+    streams: bool = False  # Over gRPC. Such a role must be steady.
 
 
 class Client:
@@ -50,7 +52,7 @@ class Client:
                 seq += 1
                 self._values[seq] = self._item(seq)
                 group.create_task(self._operate(seq, group)).add_done_callback(lambda _: slots.release())
-                await asyncio.sleep(self._random.expovariate(1 / self.role.pause_s))
+                await asyncio.sleep(self.role.rest_s + self._random.expovariate(1 / self.role.pause_s))
 
     def _item(self, seq: int) -> dict[str, Any]:
         item: dict[str, Any] = {"id": f"{self._identity['port']} {self._identity['client']} {seq}"}

@@ -10,6 +10,7 @@ from .clients import Client
 from .cluster import ROOT, Cluster, Stuck
 from .faults import Plan, inject_faults
 from .record import Record
+from .streaming import StreamingClient
 from .wire import now
 
 CALM_S = 10
@@ -18,8 +19,8 @@ DRAIN_S = 60
 
 async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None:
     await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites, case.spread) for case in plan.cases))
-    clients = [(case, Client(cluster, record, case.name, role, f"c{index}", seed))
-               for case in plan.cases for role in case.roles for index in range(role.clients)]
+    clients = [(case, (StreamingClient if role.streams else Client)(cluster, record, case.name, role, f"c{i}", seed))
+               for case in plan.cases for role in case.roles for i in range(role.clients)]
     tasks = {client: asyncio.create_task(client.run()) for _, client in clients}
     try:
         with _background_load(cluster, seed):
@@ -29,7 +30,8 @@ async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None
             await asyncio.sleep(CALM_S)
         readers = [client for case, client in clients if client.role.method == "take" and case.runs_dry]
         await _stop({client: task for client, task in tasks.items() if client not in readers})
-        await _await_dry(readers)
+        if readers:
+            await _await_dry(readers)
         await _stop(tasks)
     finally:
         for task in tasks.values():

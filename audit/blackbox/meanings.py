@@ -5,10 +5,10 @@ from collections.abc import Callable
 from itertools import chain, zip_longest
 
 from .history import History
-from .record import Operation
+from .record import Exchange, Operation
 
 Meaning = Callable[[History], None]
-ARRIVAL_S = 1.0  # A take that was sent this long ago is taken to be waiting.
+ARRIVAL_S = 1.0  # A request that was sent this long ago is taken to be waiting.
 
 
 def shapes(*allowed: str) -> Meaning:
@@ -125,31 +125,46 @@ def loses_only_when_full(source: str, sink: str, capacity: int) -> Meaning:
 
 
 def loses_only_unread(source: str, sink: str) -> Meaning:
-    """One writer and one reader. Any waiting take forbids a loss, even if an earlier one is stuck on its way."""
+    """One writer and one reader."""
+    return _heeds(sink, source, "was lost")
+
+
+def prefers_writer(high: str, sink: str) -> Meaning:
+    """One reader, and one writer at the preferred input."""
+    return _heeds(high, sink, "got the low input's item")
+
+
+def _heeds(preferred: str, port: str, wrong: str) -> Meaning:
+    """A step at `port` leaves out `preferred` only if nothing waits there, even behind a request that is stuck."""
     def check(history: History) -> None:
-        takes = [each for each in history.operations if each.port == sink]
-        for put in history.at(source):
-            if len(history.steps[put.step]) > 1:
+        waiters = [each for each in history.operations if each.port == preferred]
+        for operation in history.at(port):
+            if any(each.port == preferred for each in history.steps[operation.step]):
                 continue
-            for take in takes:
-                if is_asked_for(history, take, put) and _outlasts(history, take, put):
-                    history.report("never-partial", f"{put} was lost while {take} waited, "
-                                                    f"{history.moment(put.answered)}")
+            for waiter in waiters:
+                if is_asked_for(history, waiter, operation) and _outlasts(history, waiter, operation):
+                    history.report("never-partial", f"{operation} {wrong} while {waiter} waited, "
+                                                    f"{history.moment(operation.answered)}")
                     break
     return check
 
 
-def is_asked_for(history: History, take: Operation, put: Operation) -> bool:
-    """Whether a request for the take was open at a server that was well, from long before the put to its answer."""
-    return put.answered < take.answered and any(
-        each.sent <= put.sent - ARRIVAL_S and put.answered < each.ended
-        and history.is_well(each.server, each.sent, put.answered) for each in take.exchanges)
+def is_asked_for(history: History, waiter: Operation, other: Operation) -> bool:
+    """Whether a request for the waiter was open at a server that was well, from long before the other to its answer."""
+    return other.answered < waiter.answered and any(
+        each.sent <= other.sent - ARRIVAL_S and other.answered < min(each.ended, _expiry(each))
+        and history.is_well(each.server, each.sent, other.answered) for each in waiter.exchanges)
 
 
-def _outlasts(history: History, take: Operation, put: Operation) -> bool:
-    if take.step:
-        return any(each.is_put and each.seq > put.seq for each in history.steps[take.step])
-    return all(put.answered < each.sent + each.request["timeoutMs"] / 1000 for each in take.exchanges)
+def _expiry(exchange: Exchange) -> float:
+    """The earliest instant at which the request may time out. Its answer is read some time later."""
+    return float(exchange.sent + exchange.request["timeoutMs"] / 1000)
+
+
+def _outlasts(history: History, waiter: Operation, other: Operation) -> bool:
+    if waiter.step:
+        return any(each.port == other.port and each.seq > other.seq for each in history.steps[waiter.step])
+    return all(other.answered < _expiry(each) for each in waiter.exchanges)
 
 
 def prefers_buffer(high: str, low: str, sink: str, capacity: int) -> Meaning:

@@ -2,7 +2,7 @@
 
 import unittest
 
-from blackbox.cases import CASES
+from blackbox.cases import SUITES
 from blackbox.judge import judge
 from blackbox.record import Exchange, Fault, Record, operations_of
 
@@ -44,7 +44,7 @@ def record_of(connector: str, script: str) -> Record:
 
 
 def broken_rules(connector: str, record: Record) -> set[str]:
-    cases = [case for case in CASES if case.name == connector]
+    cases = [case for case in SUITES["all"].cases + SUITES["presences"].cases if case.name == connector]
     return {finding.rule for finding in judge(record, operations_of(record), cases)}
 
 
@@ -82,3 +82,13 @@ class MeaningsTest(unittest.TestCase):
         self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})
         record.faults[0].victims.append("s3")
         self.assertEqual(broken_rules("lossy-cut", record), set())
+
+    def test_a_low_input_that_passes_a_waiting_high_put_is_caught(self) -> None:
+        connector = "priority-busy-http-aaa"
+        record = record_of(connector, "low>1 out<1; high>2 out<2")
+        self.assertEqual(broken_rules(connector, record), set())
+        high = record.exchanges[2]
+        high.sent = -0.5
+        self.assertEqual(broken_rules(connector, record), set(), "it had timed out")
+        high.request["timeoutMs"] = 4000
+        self.assertEqual(broken_rules(connector, record), {"never-partial"})
