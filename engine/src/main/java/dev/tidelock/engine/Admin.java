@@ -56,10 +56,13 @@ public interface Admin {
     /** Every server reads records of this version, so the engine may use what needs it. Until then it uses only the first. */
     void allowRecordFormat(int version);
 
-    /** The engine's last words, once its term is over: the ports at which nobody has a request to repeat. */
-    ByteString farewell();
+    /**
+     * What the next leader should know: the clients that will have requests to repeat and, if the term is over, the
+     * ports at which nobody will. A leader may get no chance to speak then, so it is also asked now and then.
+     */
+    ByteString farewell(boolean termIsOver);
 
-    /** Lets steps that rest on the absence of requests resume sooner, if the farewell is that of the term before. */
+    /** Lets an earlier term's farewell decide how long steps that rest on the absence of requests wait. */
     void hearFarewell(ByteString farewell);
 
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */

@@ -145,6 +145,7 @@ final class ClientLane extends Lane {
 
     void forget() {
         endSessions(Problem.FORGOTTEN, "the client has been erased");
+        part.repeats.noteHeard(this);
         part.write(new Effect.Done(port.store.index(), id, position() - 1));
         kept.weigh(ledger.keptBytes());
         port.forget(this);

@@ -156,31 +156,13 @@ final class Parts implements Admin, Links.Listener {
     }
 
     @Override
-    public ByteString farewell() {
-        Messages.Farewell.Builder farewell = Messages.Farewell.newBuilder().setTerm(context.self.term());
-        for (LivePart part : parts.values()) {
-            part.ports().stream()
-                    .filter(PortEnd::isIdle)
-                    .forEach(port -> farewell.addIdlePortsBuilder()
-                            .setDeployment(part.deployment())
-                            .setName(port.definition.name()));
-        }
-        return farewell.build().toByteString();
+    public ByteString farewell(boolean termIsOver) {
+        return Farewell.compose(parts.values(), context.self.term(), termIsOver);
     }
 
     @Override
-    public void hearFarewell(ByteString bytes) {
-        Messages.Farewell farewell = Links.parse(Messages.Farewell.parser(), bytes);
-        // A leader in between could have had requests of its own.
-        if (farewell.getTerm() + 1 == context.self.term()) {
-            for (Messages.Farewell.Port idle : farewell.getIdlePortsList()) {
-                LivePart part = parts.get(idle.getDeployment());
-                PortEnd port = part == null ? null : part.port(idle.getName());
-                if (port != null) {
-                    port.region.part.repeats.excuse(port);
-                }
-            }
-        }
+    public void hearFarewell(ByteString farewell) {
+        Farewell.heed(farewell, parts, context.self.term());
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.tidelock.engine;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -9,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * Waits for one part's clients to repeat the requests that a failover or a freeze has erased. Meanwhile a port without
  * requests is not taken to have none.
  *
- * <p>A client's return does not end the wait: over HTTP, each of its requests comes back by a way of its own.
+ * <p>Any client gets a short wait, and one that is known to have had a request waiting gets a long one. A client's
+ * return does not end the wait at once: over HTTP, each of its requests comes back by a way of its own.
  */
 final class Repeats {
     private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
@@ -23,11 +26,20 @@ final class Repeats {
     /** After an outage this long, clients look for the leader less often. */
     private static final long EAGER_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2000);
 
+    /** About as long as a leader takes to notice that a client has vanished without closing its connection. */
+    private static final long EXPECTED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final Timers timers;
     private final Collection<PortEnd> ports;
 
     /** Ports at which the last leader may have had requests. */
     private final Set<PortEnd> unaccountedFor = new HashSet<>(0);
+
+    /** Clients from an earlier term that have asked nothing in this one, while they may still be expected. */
+    private final Set<ClientLane> unheard = new HashSet<>(0);
+
+    /** Clients that an earlier leader named as waiting. No set is empty. */
+    private final Map<PortEnd, Set<ClientLane>> expected = new HashMap<>(0);
 
     private int waitsAtAllPorts;
 
@@ -38,7 +50,13 @@ final class Repeats {
     }
 
     boolean areAwaitedAt(PortEnd port) {
-        return waitsAtAllPorts > 0 || (!unaccountedFor.isEmpty() && unaccountedFor.contains(port));
+        return waitsAtAllPorts > 0
+                || (!unaccountedFor.isEmpty() && unaccountedFor.contains(port))
+                || (!expected.isEmpty() && expected.containsKey(port));
+    }
+
+    boolean isExpected(ClientLane lane) {
+        return expected.getOrDefault(lane.port, Set.of()).contains(lane);
     }
 
     /** The part has been installed, or thawed. */
@@ -55,6 +73,30 @@ final class Repeats {
                     ? Math.clamp(ALL_BACK_NANOS - outageNanos, SHORTEST_NANOS, LONGEST_NANOS)
                     : LONGEST_NANOS;
             timers.after(waitNanos, () -> ports.forEach(this::excuse));
+            ports.forEach(port -> unheard.addAll(port.lanes()));
+            timers.after(EXPECTED_NANOS, () -> {
+                unheard.clear();
+                ports.stream().filter(port -> expected.remove(port) != null).forEach(Repeats::reconsider);
+            });
+        }
+    }
+
+    /** The client had a request waiting in an earlier term. */
+    void expect(ClientLane lane) {
+        if (unheard.contains(lane)) {
+            expected.computeIfAbsent(lane.port, _ -> new HashSet<>()).add(lane);
+            lane.port.changed();
+        }
+    }
+
+    /** The client has made a request, or has been erased. */
+    void noteHeard(ClientLane lane) {
+        if (!unheard.isEmpty() && unheard.remove(lane) && isExpected(lane)) {
+            timers.after(SHORTEST_NANOS, () -> {
+                expected.computeIfPresent(
+                        lane.port, (_, lanes) -> lanes.remove(lane) && lanes.isEmpty() ? null : lanes);
+                reconsider(lane.port);
+            });
         }
     }
 

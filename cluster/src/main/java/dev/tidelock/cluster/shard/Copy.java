@@ -120,7 +120,12 @@ public final class Copy {
     }
 
     /** From the steward's thread, now and then. */
-    void keepWarm() {
+    void prepareForFailover() {
+        EngineHost current = host();
+        if (current != null) {
+            current.submit(
+                    0, engine -> context.farewells().send(shard, engine.admin().farewell(false)));
+        }
         if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading)) {
             Thread.ofPlatform()
                     .name("warm-up-" + shard)
@@ -228,6 +233,8 @@ public final class Copy {
         @Override
         public void retired(ByteString words) {
             context.farewells().send(shard, words);
+            // This copy may be elected again.
+            hearFarewell(words);
         }
 
         @Override

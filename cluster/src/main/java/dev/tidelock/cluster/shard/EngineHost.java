@@ -287,7 +287,7 @@ public final class EngineHost implements Leadership {
         try {
             serve(surroundings.group());
             if (!broken) {
-                surroundings.retired(engine.admin().farewell());
+                surroundings.retired(engine.admin().farewell(true));
             }
         } catch (RuntimeException | Error e) {
             broke(e);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries an engine's {@linkplain dev.tidelock.engine.Admin#farewell farewell} to its shard's other copies. A message is
- * the shard and the farewell. Losing one costs only time.
+ * the shard and the farewell. If none arrives, the next leader waits for repeats by the clock alone.
  */
 final class Farewells {
     private final Transport transport;

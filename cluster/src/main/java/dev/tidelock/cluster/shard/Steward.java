@@ -166,7 +166,7 @@ public final class Steward implements AutoCloseable {
             // A copy that lost its disk may know nobody else from whom to learn the catalog.
             reports.forEach(report -> report.lagging().forEach(server -> leaders.claim(report.shard(), server)));
             gauges.sample(catalog, reports);
-            copies.all().forEach(Copy::keepWarm);
+            copies.all().forEach(Copy::prepareForFailover);
         }
         for (Copy copy : copies.all()) {
             EngineHost host = copy.host();

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long a new leader waits for a reader to repeat its take, before a {@code lossy} may lose an item. */
 class RepeatsTest {
@@ -54,11 +55,57 @@ class RepeatsTest {
         assertLosesAnItemAfter(400);
     }
 
-    @Test
-    void aPortWithAWaitingTakeIsNotIdle() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClientThatWasWaitingIsExpectedForLong(boolean termIsOver) {
         reader.take();
         cluster.run(2500);
-        handOver();
+        changeLeader(termIsOver);
+        assertLosesAnItemAfter(10_000);
+    }
+
+    @Test
+    void aClientThatIsStillExpectedIsNamedToTheNextLeader() {
+        reader.take();
+        cluster.run(10);
+        changeLeader(false);
+        cluster.run(2500);
+        changeLeader(false);
+        assertLosesAnItemAfter(10_000);
+    }
+
+    @Test
+    void aClientThatWasWaitingGetsTheItemLateAndIsThenExpectedOnlyBriefly() {
+        reader.take();
+        cluster.run(10);
+        changeLeader(false);
+        cluster.open("in", "second").put(Service.item(2));
+        cluster.run(5000);
+
+        Service again = cluster.open("out", "reader");
+        again.session.take(2, Session.NO_TIMEOUT);
+        cluster.run(10);
+
+        assertThat(again.taken).containsExactly(Service.item(2));
+        assertLosesAnItemAfter(390);
+    }
+
+    @Test
+    void aLateFarewellDoesNotRecallAClientThatHasComeAndGone() {
+        reader.take();
+        cluster.run(10);
+        ByteString farewell = cluster.host(SHARD).engine.admin().farewell(true);
+        cluster.elect(SHARD);
+        Service again = cluster.open("out", "reader");
+        again.session.take(2, Session.NO_TIMEOUT);
+        again.session.close();
+        cluster.host(SHARD).engine.admin().hearFarewell(farewell);
+        assertLosesAnItemAfter(1000);
+    }
+
+    @Test
+    void aLeaderThatStillServesCallsNoPortIdle() {
+        changeLeader(false);
         assertLosesAnItemAfter(1000);
     }
 
@@ -93,7 +140,7 @@ class RepeatsTest {
 
     @Test
     void aFarewellFromAnEarlierTermIsIgnored() {
-        ByteString farewell = cluster.host(SHARD).engine.admin().farewell();
+        ByteString farewell = cluster.host(SHARD).engine.admin().farewell(true);
         cluster.elect(SHARD);
         cluster.elect(SHARD);
         cluster.host(SHARD).engine.admin().hearFarewell(farewell);
@@ -101,7 +148,11 @@ class RepeatsTest {
     }
 
     private void handOver() {
-        ByteString farewell = cluster.host(SHARD).engine.admin().farewell();
+        changeLeader(true);
+    }
+
+    private void changeLeader(boolean termIsOver) {
+        ByteString farewell = cluster.host(SHARD).engine.admin().farewell(termIsOver);
         cluster.elect(SHARD);
         cluster.host(SHARD).engine.admin().hearFarewell(farewell);
     }
