@@ -62,3 +62,15 @@ advice is what it was; small machines were not measured again. The [corridor](co
 
 With that limit and the other changes up to ae774b1, `handoff` at 300,000 on 12 cores took turns with ddb0321 for 15 s on the same three seeds. Its p99 was 92, 459 and 75 against
 11,665 (the machine's first run), 90 and 51. Each held two runs of three, so a small loss is neither shown nor ruled out.
+
+A second look, at 3e7cf06, undid one suspect at a time on four seeds. It found no loss, and no suspect that matters more than the noise. The p99s were:
+
+| Code | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| ddb0321 | 6,782 | 4,112 | 92 | 63 |
+| 3e7cf06 | 1,343 | 75 | 46 | 593 |
+| Without the limit of 32 puts | 448 | 64 | 40 | 41 |
+| Without firing between records | 259 | 454 | 51 | 41 |
+| With readers' earlier stock of takes | 3,227 | 165 | 37 | 57 |
+| Promoting after 15 collections | 66 | 1,597 | 44 | 49 |
+| Seldom counting gRPC's buffers | 174 | 72 | 50 | 479 |

@@ -136,6 +136,22 @@ Python and TypeScript have the same timers, and were not traced.
 With seed 5202 and 23 faults, side by side on four cores each, the pause after recurring stalls cost 2.41 s before and 1.82 s after. A deaf server cost up to
 1.95 s before and 1.20 after. **The aim of 1 s is still missed** for these steps after a kill (1.2 s) and a pause (1.6 s). Two failovers in a row still add up.
 
+## A clock is not enough
+
+**Problem.** On four starved cores, a client took 1.5 to 2 s to repeat its takes, and `lossy` dropped 25 items that those takes had been waiting for
+([finding 13](independent-check.md#the-fifth-check-the-shorter-hold)). **The wrong guess** of the section above was that some length of hold is right. Any that keeps the
+2 s for an absent client is too short for a slow one, so the new leader has to know which is which.
+
+| Option | Verdict |
+|---|---|
+| Log every waiting request | Not built. It puts a record before each take, and a new version of the format. |
+| Log when a client begins and ceases to wait | Not built. It would survive a restart of all three copies, but then every connection has closed, and no request counts as waiting. It also needs a new format. |
+| Name each waiting client's last `seq`, and wait until that is back | Rejected on paper. A busy reader's takes of a second ago have all been used, so it would not be waited for. |
+| Name the waiting clients to the other copies once a second, and wait up to 10 s for those | Chosen (adacb6a). It reuses the farewell, and costs two small messages a second for each shard. |
+
+The price is time: a client that leaves just before a failover holds such steps for 10 s. A request that began in the last second before the fault still has only
+the short hold. `CrashTest` loses the item without the message, and not with it.
+
 ## Steps that resumed long after their shard
 
 **Problem.** A successor led after 0.6 s, but puts across cuts waited up to 3.3 s in the audit's corridors, and once 1,597 ms on 80 machines. The suspects were timers in series.
@@ -148,7 +164,7 @@ A build that logged each link, tree change and slow turn found these instead:
 | Voters asked for lost decisions every 100 ms, and a release could wait 15 ms at each hop. | Up to 120 ms between a mended tree and the first step. | Both go at once when the path changes (7113305, 7b6709c). |
 | An HTTP request looked for a new leader every 200 ms. | See the table above. | One timer for all, every 25 ms (5e1fad2). |
 
-The first probably explains the 80 machines, where a shard may have no filter, and the two first takeovers further up. It was not traced there.
+The first probably explains the 80 machines, where a shard may have no filter, and the two first takeovers further up. It was not traced there, but five pauses on 80 machines at fd44dd8 cost 815 to 1,220 ms.
 Links came up within 50 ms of a takeover on free cores and recalls took 100 ms at most. No parcel or 3 s limit on votes was at fault. No election timer changed.
 
 Longest wait of a put in milliseconds, with round trips of 4, 10 and 12 ms, on a shared 32-core machine:

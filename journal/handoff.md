@@ -39,6 +39,23 @@ The load generator was part of the loop, since it made 32,768 puts for each writ
 backlogged, and still counts each wait from when the put was due. My first `isBacklogged` was false just after every answer, so the
 generator filled its window anyway; its collector's log showed that (b41c5d7).
 
+### Is the least window too small?
+
+Quaymark at 280 on one machine kept a backlog from its warm-up for 20 s or more, with nine cores idle and no thread over 61%. A hot writer whose answers are late
+for other reasons falls to the least window, 512 KiB, so that was raised to 4 MiB for a trial at 7b6709c and fd44dd8.
+
+| Case | 512 KiB | 4 MiB |
+|---|---|---|
+| Quaymark at 260 on one machine, p99, while the host took a sixth of the processor time | 16,384; 14,286 | 10,354; 12,648 |
+| The same, on a quieter host | 130 | 109; 86 |
+| Quaymark at 240 on 80 machines, p99 | 7,963; 74; 93 | 6,193; 770; 90 |
+| `handoff` at 320, p99 | 177; 103; 88 | 370; 99; 77 |
+| `handoff` at 600, completed | 420; 422; 425 | 430; 402; 460 |
+| Its p50 | 827; 444; 700 | 1,466; 757; 1,032 |
+
+One more run with 512 KiB had 17,563 on a busy host, beside the quiet 109. The host took 27 s from the run of 130 and 1 to 3 s from the other two, so the one row that
+shows a gain is in doubt. The larger window also lengthens everybody's wait under overload, so it was not kept.
+
 ## The peak
 
 | Attempt | Commit | Offered | Completed | p99 |

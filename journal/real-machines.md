@@ -76,8 +76,10 @@ twice, since a machine's cost follows its connections and not its puts. The last
 | One rule for a writer's gap, native sockets, thinner rounds | e0f564e | 5,702; 7,275; 434 |
 | Hubs kept away from the remote site ([placement](placement.md#a-hub-at-a-remote-site)) | Close to 8b54286 | 105; 4,293; 2,753; 90 |
 | Steps fired between records | 42fab95 | 1,671; 12,583; 17,564 |
+| Nothing that bears on the rate; another day's hosts | fd44dd8 | 7,963; 74; 93 |
+| The same servers and seeds, with writers that keep at least 4 MiB in flight | fd44dd8 with that constant | 6,193; 770; 90 |
 
-The later rows look like a loss, but the hosts had slowed too, and some runs shared them with a second cluster. Old and new code side by side on 40 machines each
+The second to fourth rows look like a loss, but the hosts had slowed too, and some runs shared them with a second cluster. Old and new code side by side on 40 machines each
 differed little, with the new ahead at 60,000. Since then only runs made at the same time are compared.
 
 In the failed runs that were looked at, one machine fell behind and the others had idle cores. Its profile was flat, and more than half of its time was outside
@@ -88,6 +90,9 @@ the server. So three designs were weighed, and none was built:
 | Readers are served by the other two copies | It would cut the leader's six sends of an item to three or four. But a take would then wait at two servers, and "no take waits" is a reason for `lossy`. |
 | Move connectors by their traffic | It needs a running part to change shards with its ledgers. It would cure two hot connectors on one machine, but not one alone. |
 | Place by a rate that the user states | Quaymark's hot connectors change with the seed, as real ones do. |
+
+The ten-minute runs had p99s of 67 (ddb0321), 76 (42fab95) and 54 (fd44dd8). After the first two, a kill cost 594 and 585 ms and a pause 991 and 1,597;
+[failover](failover.md#steps-that-resumed-long-after-their-shard) has the likely cause of the last.
 
 The load machines' clocks drifted up to 74 ms apart, which showed as a late delivery in merged reports until they were set before each run.
 

@@ -8,9 +8,11 @@ import dev.tidelock.cluster.api.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,28 @@ class CrashTest {
         assertThat(send("s2", requests)).isEqualTo(first);
         assertThat(cli.ok("take", "queue/out", "--follow", "--timeout", "1s").lines())
                 .containsExactly("\"second\"");
+    }
+
+    @Test
+    void lossyLosesNothingWhileAReaderThatWasWaitingIsSlowToRepeat() throws IOException, InterruptedException {
+        Path source = cluster.directory().resolve("drop.treo");
+        cli.ok("deploy", Files.writeString(source, "import reo.lossy; drop(in, out) { lossy(in, out) }"));
+        cluster.awaitHealthy();
+        String leader = String.valueOf(
+                cluster.status().connectors().getFirst().fragments().getFirst().server());
+        String survivor = SERVERS.get((SERVERS.indexOf(leader) + 1) % SERVERS.size());
+        String take = "{\"port\":\"drop/out\",\"client\":\"r\",\"seq\":1,\"timeoutMs\":60000}";
+        try (var background = Executors.newVirtualThreadPerTaskExecutor()) {
+            var _ = background.submit(() -> cluster.post(leader, "take", take));
+            // Long enough for the leader to tell the others that the take waits.
+            Thread.sleep(Duration.ofSeconds(4));
+            cluster.kill(leader);
+        }
+
+        String put = "{\"port\":\"drop/in\",\"client\":\"w\",\"seq\":1,\"value\":1,\"timeoutMs\":4000}";
+        assertThat(send(survivor, List.of(Map.entry("put", put))))
+                .map(Reply::status)
+                .containsExactly(409);
     }
 
     @Test
