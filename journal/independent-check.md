@@ -190,7 +190,7 @@ In the four runs of fd44dd8 on 13 cores, 54 to 286 steps of each run stalled aft
 `bench` ran the same two connectors through the Java client beside those four and 6309. None of its 110,550 items was lost, and a low put flowed only in
 a run's first second or after its load. Beside 6306 it lost 68, which `verify` reported and `bench` did not. That script is not in `audit/`.
 
-The checker was changed twice after a failed run, and neither change has been reviewed:
+The checker was changed twice after a failed run, and the sixth check reviewed both changes:
 
 - Puts at a `lossy` with an HTTP reader are no longer timed. They waited out a pause or a cut behind a take that was stuck at that server, as promise 4 requires.
   Judged so, 6305, 6307 and 6308 miss no limit.
@@ -218,6 +218,54 @@ Of the earlier findings:
 - 10 did not recur. Held puts waited at most 1.25 s after a kill and 1.74 s after a pause or a cut, and 0.54 s after `terminate`.
 - 11 did not recur in 40 faults, though on 13 cores and not 8.
 - 12 did not recur, not even on four cores in 6309. Its own conditions, the whole suite on six cores, were not repeated.
+
+## The sixth check: the hold for clients that were waiting
+
+The product's code was that of adacb6a. No run broke promises 1 to 4, and every planted error was caught. Two missed the 2 s. Runs had 10 of the
+32 cores unless the table says otherwise, and the machine's load was 38 to 82. A build shared two cores with each of 7402, 7404 and 7405 for part of the run.
+
+| Run | Seed | Faults | Requests | Longest wait | Exit |
+|---|---|---|---|---|---|
+| Presences on 4 cores, the run that had failed | 6309 | 16 | 95,927 | 2.49 s, a cut | 4 |
+| Presences on 4 cores | 7401 | 14 | 77,747 | 1.86 s, `terminate` | 0 |
+| Presences on 4 cores, with redeploys | 7406 | 7 | 72,455 | 0.92 s, a pause | 0 |
+| Presences | 7404 | 20 | 114,878 | 1.42 s, a cut | 0 |
+| Presences, with redeploys | 7407 | 15 | 120,668 | 0.99 s, a server that hears nothing | 0 |
+| All | 7402 | 19 | 370,391 | 1.08 s, a site that hears nothing | 0 |
+| Absences | 7403 | 19 | 75,379 | 1.78 s, a server that is not heard | 0 |
+| Corridors, upgraded from 3e7cf06 | 7405 | 20 | 174,772 | 2.04 s, `terminate` | 4 |
+
+7405's wait came in its first fault, while every server still ran 3e7cf06. The shard was led again after 0.2 s, and where the rest went was not found, as in finding 11.
+
+- **13 did not recur.** At the cut that had cost 6309 most of its items, the Python client's takes were served 1.2 to 1.7 s after the takeover. The puts waited for
+  them, which is the 2.49 s. `bench` ran beside 6309, 7401 and 7404 as before, and lost none of 55,981 items.
+- **Its five steps before any fault** fell 1.9 to 2.3 s after the clients started, with no change of leader. On three ports, the first four calls were served and the
+  fifth, made at 0.7 s, was not. The process read no gRPC answer at all until 2.1 s, though those four had been served by 2.0 s, the first by 1.0 s. So the starved client had most
+  likely not sent the later calls yet. The record has the time of a call and not of its sending, so it cannot prove that.
+- **14 remains, and the docs now state it.** The five runs of `presences` lost 8 items and let 4 low puts pass while a server was paused or killed. Each time, every
+  request was at that server or had timed out.
+
+Found, by reading the change and then trying each case in the simulator:
+
+15. **A client that has finished can hold steps for 10 s, where the interface promises 2.** On three servers, a reader got its item, the leader was killed, and the next put
+    at the `lossy` waited 10.1 s. In 6309, a low put of `bench` was held so until it gave up after 5.6 s. Each new leader starts the 10 s again: seven
+    handovers held a put for 64 s. `absences` misses this, since its clients leave long before the first fault.
+16. **Two kinds of waiting client still get a short hold.** One is a client whose only request is in a step that is not yet saved, since the leader does not name it.
+    The other has repeated a request that was already settled, which ends its hold 0.4 s later. A slow client can then lose items as in 13.
+
+By reading alone: a copy keeps only the farewell that arrived last, whatever its term, so a deposed leader's can hide its successor's for up to 1 s.
+
+The changes to tests were model-reviewed:
+
+| Change | Was the old check wrong? | Is the new one as strict as the promises? |
+|---|---|---|
+| A request stops counting at its timeout | Yes. It may be withdrawn from then on, before its client reads that. | Yes. |
+| Puts at a `lossy` with an HTTP reader are not timed | Yes. They must wait behind a stuck take. | No: it also excused waits with no stuck take. They are timed again, from when the oldest take is no longer stuck. |
+| `RepeatsTest` expects a hold of 10 s, not 1 s | No, the behaviour changed. | Yes against a loss, and to 10 ms. It accepts finding 15. |
+| `StalledStreamsTest` gives an operation 2 minutes | It could hang. | Yes. It only adds a way to fail. |
+
+6309, 7401 and 7404 ran with those puts untimed, and their records give the same exit codes now. The first version of the new rule reported waits of 3.9 and 3.8 s in
+6309 and 7404. It had overlooked that a put which waits behind a stuck take is lost if all takes then time out. The rule itself has not been reviewed.
 
 ## Wrong guesses
 

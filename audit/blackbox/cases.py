@@ -20,6 +20,7 @@ class Case:
     spread: str = ""  # Nodes that each get a machine.
     timed: bool = False  # Its puts are always enabled, so a wait is the cluster's own.
     waiting_port: str = ""  # Requests always wait here, and the first role sets off the steps that must heed them.
+    is_moved: bool = False  # Redeploys move it although it is timed, and its puts are not timed meanwhile.
 
 
 def treo(ports: str, body: str) -> str:
@@ -146,17 +147,14 @@ def _absences(sites: str) -> list[Case]:
 
 
 def _presences(sites: str, quiet: bool, streams: bool) -> list[Case]:
-    """No step may rest on "nothing waits". At a quiet port, requests wait for seconds while none comes or ends.
-
-    With an HTTP reader a put is not timed: it must wait for as long as the oldest take is stuck at a failing server.
-    """
+    """No step may rest on "nothing waits". At a quiet port, requests wait for seconds while none comes or ends."""
     label = f"{'quiet' if quiet else 'busy'}-{'grpc' if streams else 'http'}-{sites}"
     pacer = Role("put", "in", window=1, pause_s=0.2 if quiet else 0.03, rest_s=2.1 if quiet else 0.04, steady=True)
     waiter = Role("take", "out", window=2 if quiet else 40, pause_s=0.005, steady=True, streams=streams)
     return [
         Case(f"lossy-{label}", treo("in, out", "lossy(in, out)"), [pacer, waiter],
              [shapes("in", "in out"), carries("in", "out"), loses_only_unread("in", "out")],
-             dict(zip(["in", "out"], sites)), runs_dry=False, timed=streams, waiting_port="out"),
+             dict(zip(["in", "out"], sites)), runs_dry=False, timed=True, waiting_port="out", is_moved=not streams),
         Case(f"priority-{label}", treo("high, low, out", "prioritymerger(high, low, out)"),
              [replace(pacer, method="take", port="out"), replace(waiter, method="put", port="high"),
               Role("put", "low", steady=True)],

@@ -101,7 +101,7 @@ async def _suffer(cluster: Cluster, cases: list[Case], kind: str, victims: list[
 
 async def _move_connectors(cluster: Cluster, cases: list[Case], random: Random) -> None:
     """A new placement must keep every item, cell and outcome, so the record is judged as if nothing had changed."""
-    movable = [case for case in cases if case.sites and not case.timed]
+    movable = [case for case in cases if case.sites and (case.is_moved or not case.timed)]
     await asyncio.gather(*(cluster.deploy(case.name, case.treo, {node: random.choice("abc") for node in case.sites},
                                           case.spread) for case in movable))
 

@@ -9,20 +9,36 @@ from .record import Fault, Finding, Operation, Record
 LIMIT_S = 2.0
 
 
+def _waits(case: Case, operations: list[Operation], faults: list[Fault]) -> Iterator[tuple[Operation, float]]:
+    """A put must wait while the reader's oldest take is stuck at a failing server. Only what follows is timed."""
+    takes = [each for each in operations if each.port == case.waiting_port]
+    seq_in = {take.step: take.seq for take in takes if take.step}
+    spans = [(take, max(exchange.sent, fault.began), min(exchange.ended, fault.lifted))
+             for take in takes for exchange in take.exchanges for fault in faults if exchange.server in fault.victims]
+    moves = [fault for fault in faults if fault.kind == "redeploy" and case.is_moved]
+    next_served = float("inf")  # The take that gets this put's item or, if that is lost, the next one that flows.
+    for put in reversed([each for each in operations if each.is_put]):
+        next_served = seq_in.get(put.step or "", next_served)
+        freed = [min(until, put.answered) for take, since, until in spans if since < min(until, put.answered)
+                 and (take.seq == next_served if take.step else take.seq < next_served)]
+        if not any(move.overlaps(put.sent, put.answered) for move in moves):
+            yield put, put.answered - max([put.sent, *freed])
+
+
 def longest_waits(record: Record, operations: list[Operation],
                   cases: list[Case]) -> Iterator[tuple[Fault, float, Operation]]:
     """For each fault with a surviving side, the slowest always-enabled put from its start to the next fault's."""
-    timed = {case.name for case in cases if case.timed}
-    puts = [each for each in operations if each.is_put and each.connector in timed]
+    wait_s = {put: seconds for case in cases if case.timed for put, seconds in
+              _waits(case, [each for each in operations if each.connector == case.name], record.faults)}
     blackouts = [fault for fault in record.faults if fault.kind.endswith(("-all", "-three"))]
     for fault, end in zip(record.faults, [each.began for each in record.faults[1:]] + [float("inf")]):
-        during = [put for put in puts if fault.began < put.answered and put.sent < end
+        during = [put for put in wait_s if fault.began < put.answered and put.sent < end
                   and not any(blackout.overlaps(put.sent, put.answered) for blackout in blackouts)
                   and all(exchange.server not in fault.victims or exchange.sent > fault.recovered
                           for exchange in put.exchanges)]
         if during and fault not in blackouts:
-            slowest = max(during, key=lambda put: put.answered - put.sent)
-            yield fault, slowest.answered - slowest.sent, slowest
+            slowest = max(during, key=wait_s.__getitem__)
+            yield fault, wait_s[slowest], slowest
 
 
 def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:

@@ -1,0 +1,39 @@
+"""A put at a `lossy` may wait behind a take that is stuck at a failing server, and for nothing else."""
+
+import unittest
+
+from blackbox.cases import SUITES
+from blackbox.record import Fault, operations_of
+from blackbox.waits import check_waits
+
+from .test_meanings import record_of
+
+
+def is_late(stuck_seq: int, stuck_until: float, lifted: float, second_step: str = "in>2 out<2") -> bool:
+    """The second put waits from 2 s to 6 s, while one take is open at a failing server."""
+    record = record_of("lossy-busy-http-aaa", f"in>1 out<1; {second_step}; in>3 out<3")
+    record.faults.append(Fault("pause", ["s2"], 1.2, lifted, 7, 0))
+    for exchange in record.exchanges:
+        exchange.request["timeoutMs"] = 6000
+        if exchange.method == "put" and exchange.request["seq"] == 2:
+            exchange.ended = 6
+        if exchange.method == "take" and exchange.request["seq"] == stuck_seq:
+            exchange.server, exchange.sent, exchange.ended = "s2", 1, stuck_until
+    return any(check_waits(record, operations_of(record), SUITES["presences"].cases))
+
+
+class WaitsTest(unittest.TestCase):
+    def test_a_put_may_wait_behind_the_oldest_take(self) -> None:
+        self.assertFalse(is_late(stuck_seq=2, stuck_until=6, lifted=5))
+
+    def test_it_may_then_be_lost_when_the_takes_time_out(self) -> None:
+        self.assertFalse(is_late(stuck_seq=2, stuck_until=6, lifted=5, second_step="in>2"))
+        self.assertTrue(is_late(stuck_seq=1, stuck_until=6, lifted=5, second_step="in>2"))
+
+    def test_it_is_timed_once_the_fault_or_the_request_has_ended(self) -> None:
+        self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=3))
+        self.assertTrue(is_late(stuck_seq=2, stuck_until=3, lifted=5))
+
+    def test_no_other_take_is_an_excuse(self) -> None:
+        self.assertTrue(is_late(stuck_seq=1, stuck_until=6, lifted=5))
+        self.assertTrue(is_late(stuck_seq=3, stuck_until=6, lifted=5))
