@@ -146,10 +146,13 @@ With seed 5202 and 23 faults, side by side on four cores each, the pause after r
 |---|---|
 | Log every waiting request | Not built. It puts a record before each take, and a new version of the format. |
 | Log when a client begins and ceases to wait | Not built. It would survive a restart of all three copies, but then every connection has closed, and no request counts as waiting. It also needs a new format. |
-| Name each waiting client's last `seq`, and wait until that is back | Rejected on paper. A busy reader's takes of a second ago have all been used, so it would not be waited for. |
+| Name each waiting client's last `seq`, and wait until that is back | Not alone. A busy reader's takes of a second ago have all been used, so it would not be waited for. |
 | Name the waiting clients to the other copies once a second, and wait up to 10 s for those | Chosen (adacb6a). It reuses the farewell, and costs two small messages a second for each shard. |
 
-The price is time: a client that leaves just before a failover holds such steps for 10 s. A request that began in the last second before the fault still has only
+A review of the first version found that a reader which had got its one item still held a put for 10 s, that each new leader began the 10 s afresh, and that a take in an
+unsaved step was not named. So a client is now named with its `seq` and the time already spent, and is let off if the log ends exactly there.
+
+The price is time: a busy client that leaves just before a failover holds such steps for 10 s. A request that began in the last second before the fault still has only
 the short hold. `CrashTest` loses the item without the message, and not with it.
 
 ## Steps that resumed long after their shard

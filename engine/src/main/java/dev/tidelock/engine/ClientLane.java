@@ -80,6 +80,7 @@ final class ClientLane extends Lane {
     void admit(PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
         waiting.add(session, seq, value);
         session.noteWaiting(seq);
+        part.repeats.noteHeard(this);
         refresh();
         part.noteActivity();
         if (timeoutNanos != Session.NO_TIMEOUT) {

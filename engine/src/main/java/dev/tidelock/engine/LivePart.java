@@ -47,7 +47,7 @@ final class LivePart {
     LivePart(Context context, PartStore store) {
         this.context = context;
         this.store = store;
-        this.repeats = new Repeats(context.timers, ports.values());
+        this.repeats = new Repeats(context, ports.values());
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
         Map<String, Buffer> buffers = new HashMap<>();

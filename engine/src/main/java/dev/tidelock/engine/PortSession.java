@@ -173,7 +173,6 @@ final class PortSession implements Session {
             String expected = kind == End.Kind.PUT ? "an output: take from it" : "an input: put to it";
             reject(seq, Problem.WRONG_DIRECTION, "the port " + lane.end.definition.name() + " is " + expected);
         } else {
-            lane.part.repeats.noteHeard(lane);
             Admission.request(
                     lane,
                     this,

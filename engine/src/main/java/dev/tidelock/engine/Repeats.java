@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits for one part's clients to repeat the requests that a failover or a freeze has erased. Meanwhile a port without
@@ -29,6 +30,7 @@ final class Repeats {
     /** About as long as a leader takes to notice that a client has vanished without closing its connection. */
     private static final long EXPECTED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private final Context context;
     private final Timers timers;
     private final Collection<PortEnd> ports;
 
@@ -38,14 +40,16 @@ final class Repeats {
     /** Clients from an earlier term that have asked nothing in this one, while they may still be expected. */
     private final Set<ClientLane> unheard = new HashSet<>(0);
 
-    /** Clients that an earlier leader named as waiting. No set is empty. */
-    private final Map<PortEnd, Set<ClientLane>> expected = new HashMap<>(0);
+    /** Clients that an earlier leader named as waiting, and since when they are expected. No inner map is empty. */
+    private final Map<PortEnd, Map<ClientLane, Long>> expected = new HashMap<>(0);
 
     private int waitsAtAllPorts;
+    private long takeoverNanos;
 
     /** @param ports a live view */
-    Repeats(Timers timers, Collection<PortEnd> ports) {
-        this.timers = timers;
+    Repeats(Context context, Collection<PortEnd> ports) {
+        this.context = context;
+        this.timers = context.timers;
         this.ports = ports;
     }
 
@@ -55,8 +59,9 @@ final class Repeats {
                 || (!expected.isEmpty() && expected.containsKey(port));
     }
 
-    boolean isExpected(ClientLane lane) {
-        return expected.getOrDefault(lane.port, Set.of()).contains(lane);
+    @Nullable
+    Long expectedSinceNanos(ClientLane lane) {
+        return expected.getOrDefault(lane.port, Map.of()).get(lane);
     }
 
     /** The part has been installed, or thawed. */
@@ -74,29 +79,25 @@ final class Repeats {
                     : LONGEST_NANOS;
             timers.after(waitNanos, () -> ports.forEach(this::excuse));
             ports.forEach(port -> unheard.addAll(port.lanes()));
-            timers.after(EXPECTED_NANOS, () -> {
-                unheard.clear();
-                ports.stream().filter(port -> expected.remove(port) != null).forEach(Repeats::reconsider);
-            });
+            takeoverNanos = context.nowNanos;
+            timers.after(EXPECTED_NANOS, unheard::clear);
         }
     }
 
-    /** The client had a request waiting in an earlier term. */
-    void expect(ClientLane lane) {
-        if (unheard.contains(lane)) {
-            expected.computeIfAbsent(lane.port, _ -> new HashSet<>()).add(lane);
+    /** The client had a request waiting in an earlier term. Leaders in between have expected it for so long. */
+    void expect(ClientLane lane, long spentNanos) {
+        long sinceNanos = takeoverNanos - spentNanos;
+        if (unheard.contains(lane) && expectedSinceNanos(lane) == null) {
+            expected.computeIfAbsent(lane.port, _ -> new HashMap<>()).put(lane, sinceNanos);
+            stopExpecting(lane, Math.max(0, sinceNanos + EXPECTED_NANOS - context.nowNanos));
             lane.port.changed();
         }
     }
 
-    /** The client has made a request, or has been erased. */
+    /** The client has a request waiting again, or has been erased. */
     void noteHeard(ClientLane lane) {
-        if (!unheard.isEmpty() && unheard.remove(lane) && isExpected(lane)) {
-            timers.after(SHORTEST_NANOS, () -> {
-                expected.computeIfPresent(
-                        lane.port, (_, lanes) -> lanes.remove(lane) && lanes.isEmpty() ? null : lanes);
-                reconsider(lane.port);
-            });
+        if (!unheard.isEmpty() && unheard.remove(lane) && expectedSinceNanos(lane) != null) {
+            stopExpecting(lane, SHORTEST_NANOS);
         }
     }
 
@@ -105,6 +106,16 @@ final class Repeats {
         if (unaccountedFor.remove(port)) {
             reconsider(port);
         }
+    }
+
+    private void stopExpecting(ClientLane lane, long afterNanos) {
+        timers.after(afterNanos, () -> {
+            Map<ClientLane, Long> lanes = expected.get(lane.port);
+            if (lanes != null && lanes.remove(lane) != null && lanes.isEmpty()) {
+                expected.remove(lane.port);
+                reconsider(lane.port);
+            }
+        });
     }
 
     private void awaitAtAllPorts(long nanos) {

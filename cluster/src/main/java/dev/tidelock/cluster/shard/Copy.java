@@ -33,13 +33,15 @@ public final class Copy {
     record Context(
             CatalogView view, Leaders leaders, Frames frames, Farewells farewells, Tally tally, CatalogDuty duty) {}
 
+    private record Words(long term, ByteString bytes) {}
+
     private final int shard;
     private final Context context;
     private final StateMachine machine;
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
     private final Standby standby = new Standby();
-    private final AtomicReference<@Nullable ByteString> farewell = new AtomicReference<>();
+    private final AtomicReference<@Nullable Words> farewell = new AtomicReference<>();
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
     private volatile boolean broken;
@@ -103,18 +105,18 @@ public final class Copy {
         return broken;
     }
 
-    /** It may come before this copy is elected, or after. */
-    void hearFarewell(ByteString words) {
-        farewell.set(words);
+    /** It may come before this copy is elected, or after. A deposed leader's may come after its successor's. */
+    void hearFarewell(long term, ByteString bytes) {
+        farewell.updateAndGet(kept -> kept != null && kept.term() > term ? kept : new Words(term, bytes));
         passOnFarewell();
     }
 
     private void passOnFarewell() {
         EngineHost current = host();
         if (current != null) {
-            ByteString words = farewell.getAndSet(null);
+            Words words = farewell.getAndSet(null);
             if (words != null) {
-                current.submit(0, engine -> engine.admin().hearFarewell(words));
+                current.submit(0, engine -> engine.admin().hearFarewell(words.bytes()));
             }
         }
     }
@@ -124,7 +126,9 @@ public final class Copy {
         EngineHost current = host();
         if (current != null) {
             current.submit(
-                    0, engine -> context.farewells().send(shard, engine.admin().farewell(false)));
+                    0,
+                    engine -> context.farewells()
+                            .send(shard, current.term(), engine.admin().farewell(false)));
         }
         if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading)) {
             Thread.ofPlatform()
@@ -231,10 +235,10 @@ public final class Copy {
         }
 
         @Override
-        public void retired(ByteString words) {
-            context.farewells().send(shard, words);
+        public void retired(long term, ByteString words) {
+            context.farewells().send(shard, term, words);
             // This copy may be elected again.
-            hearFarewell(words);
+            hearFarewell(term, words);
         }
 
         @Override

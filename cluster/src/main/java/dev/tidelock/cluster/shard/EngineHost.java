@@ -49,7 +49,7 @@ public final class EngineHost implements Leadership {
         void broke(EngineHost host);
 
         /** The term is over, and the engine has not thrown. */
-        void retired(ByteString farewell);
+        void retired(long term, ByteString farewell);
     }
 
     private final int shard;
@@ -287,7 +287,7 @@ public final class EngineHost implements Leadership {
         try {
             serve(surroundings.group());
             if (!broken) {
-                surroundings.retired(engine.admin().farewell(true));
+                surroundings.retired(term, engine.admin().farewell(true));
             }
         } catch (RuntimeException | Error e) {
             broke(e);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries an engine's {@linkplain dev.tidelock.engine.Admin#farewell farewell} to its shard's other copies. A message is
- * the shard and the farewell. If none arrives, the next leader waits for repeats by the clock alone.
+ * the shard, the term and the farewell. If none arrives, the next leader waits for repeats by the clock alone.
  */
 final class Farewells {
     private final Transport transport;
@@ -23,14 +23,14 @@ final class Farewells {
             ByteBuffer message = ByteBuffer.wrap(bytes);
             Copy copy = copies.apply(message.getInt());
             if (copy != null) {
-                copy.hearFarewell(ByteString.copyFrom(message));
+                copy.hearFarewell(message.getLong(), ByteString.copyFrom(message));
             }
         });
     }
 
-    void send(int shard, ByteString farewell) {
-        ByteBuffer message = ByteBuffer.allocate(Integer.BYTES + farewell.size());
-        farewell.copyTo(message.putInt(shard));
+    void send(int shard, long term, ByteString farewell) {
+        ByteBuffer message = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + farewell.size());
+        farewell.copyTo(message.putInt(shard).putLong(term));
         for (String server : view.get().copies(shard)) {
             if (!server.equals(transport.serverId())) {
                 transport.send(server, Channels.FAREWELLS, message.array());

@@ -72,7 +72,7 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
         public void broke(EngineHost host) {}
 
         @Override
-        public void retired(ByteString farewell) {}
+        public void retired(long term, ByteString farewell) {}
 
         @Override
         public void append(long expectedTerm, byte[] record, Group.Completion completion) {

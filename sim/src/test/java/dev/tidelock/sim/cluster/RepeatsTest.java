@@ -65,12 +65,44 @@ class RepeatsTest {
     }
 
     @Test
-    void aClientThatIsStillExpectedIsNamedToTheNextLeader() {
+    void theNextLeaderExpectsAClientForTheRestOfItsTime() {
         reader.take();
         cluster.run(10);
         changeLeader(false);
         cluster.run(2500);
+        // An idle engine reads its clock only when something happens.
+        cluster.open("in", "second");
+        cluster.run(1);
         changeLeader(false);
+        assertLosesAnItemAfter(7500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1000", "2, 10000"})
+    void aClientThatWasServedSinceItWasNamedIsExpectedOnlyIfItWentOn(int items, long waitMillis) {
+        reader.take();
+        cluster.run(10);
+        ByteString farewell = cluster.host(SHARD).engine.admin().farewell(false);
+        Service writer = cluster.open("in", "second");
+        for (int item = 0; item < items; item++) {
+            if (item > 0) {
+                reader.take();
+                cluster.run(10);
+            }
+            writer.put(Service.item(10 + item));
+            cluster.run(10);
+        }
+        cluster.elect(SHARD);
+        cluster.host(SHARD).engine.admin().hearFarewell(farewell);
+        assertLosesAnItemAfter(waitMillis);
+    }
+
+    @Test
+    void repeatingASettledTakeDoesNotEndTheWait() {
+        reader.take();
+        cluster.run(10);
+        changeLeader(false);
+        cluster.open("out", "reader").session.take(1, Session.NO_TIMEOUT);
         assertLosesAnItemAfter(10_000);
     }
 
@@ -120,14 +152,14 @@ class RepeatsTest {
     }
 
     @Test
-    void aPortWhoseLastStepIsNotSavedIsNotIdle() {
+    void aClientWhoseLastStepIsNotSavedIsExpected() {
         cluster.host(SHARD).stalled = true;
         reader.take();
         cluster.run(10);
         cluster.open("in", "second").put(Service.item(2));
         cluster.run(2500);
         handOver();
-        assertLosesAnItemAfter(1000);
+        assertLosesAnItemAfter(10_000);
     }
 
     @Test
