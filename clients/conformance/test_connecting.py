@@ -75,7 +75,8 @@ class Connecting(Case):
             for host in ("127.0.0.1", "127.0.0.2"):
                 with self.subTest(driver.language, host=host), socket.create_server((host, 0)) as listener:
                     listener.settimeout(PATIENCE_SECONDS)
-                    self.cluster.connect(driver, cluster=f"{host}:{listener.getsockname()[1]}", connectTimeoutMs=500)
+                    # The handshake must end first, or a client that gave up would look like one that refused.
+                    self.cluster.connect(driver, cluster=f"{host}:{listener.getsockname()[1]}", connectTimeoutMs=4000)
                     driver.send("open", session="stand-in", kind="writer", port="lanes/in[1]")
                     heard = b""
                     with listener.accept()[0] as plain, suppress(ssl.SSLError, ConnectionError):
