@@ -265,7 +265,44 @@ The changes to tests were model-reviewed:
 | `StalledStreamsTest` gives an operation 2 minutes | It could hang. | Yes. It only adds a way to fail. |
 
 6309, 7401 and 7404 ran with those puts untimed, and their records give the same exit codes now. The first version of the new rule reported waits of 3.9 and 3.8 s in
-6309 and 7404. It had overlooked that a put which waits behind a stuck take is lost if all takes then time out. The rule itself has not been reviewed.
+6309 and 7404. It had overlooked that a put which waits behind a stuck take is lost if all takes then time out. The seventh check reviewed the rule.
+
+## The seventh check: clients named with their `seq`
+
+The product's code was that of ca13717. No run broke a promise or missed a time limit, and every planted error was caught. The machine's load was 15 to 43.
+
+| Run | Seed | Faults | Requests | Longest wait | Exit |
+|---|---|---|---|---|---|
+| All, on 10 cores | 8501 | 19 | 442,294 | 0.90 s, a server that hears nothing | 0 |
+| Presences on 4 cores | 8502 | 22 | 137,949 | 1.46 s, a cut | 0 |
+| Absences on 4 cores | 8503 | 11 | 45,243 | 1.81 s, a pause | 0 |
+| Absences on 6 cores, upgraded from c10399c | 8504 | 3 | 17,876 | 1.52 s, `terminate` | 0, but see finding 17 |
+
+Of the sixth check's findings, none of which these runs aim at:
+
+- **15 is partly fixed.** A client is let off if its log ends exactly where it was named, and a new leader waits only for the rest of the 10 s. A busy client that
+  leaves just before a failover still holds steps for 10 s. The docs say so, but the interface has no such exception.
+- **16 is fixed** in both cases, each with a test in `RepeatsTest`.
+- A copy now keeps the farewell of the highest term. That was only read, and the commit adds no test for it.
+
+Found:
+
+17. **A farewell between ca13717 and a build from da28bc0 to c10399c breaks the engine that hears it.** The message gained a term, and a field changed its type, on
+    the same channel. In 8504 at least four new leaders failed to parse one and gave up the lead. Only the logs showed it, and the audit does not read them.
+    3e7cf06 and earlier have no such channel.
+18. **The exact match also lets off a reader that has asked again.** It was named with one take, was served, and had its next take waiting when the leader fell.
+    In the simulator it gets 1 s, where adacb6a gave it 10. The docs cover this only as "all other clients".
+
+By reading alone: a farewell is written before its turn reads the clock, so an idle leader can report about 1 s too little as spent. And a client that returns only to
+repeat settled requests holds steps for the whole 10 s, though the docs say "until 0.4 s after they return".
+
+The changes to tests were model-reviewed:
+
+| Change | Is it right? | Is it as strict? |
+|---|---|---|
+| Puts behind a stuck take are timed from when it is freed | Yes. | Nearly. It also dropped the time before the take got stuck, so a made-up wait of 3.5 s counted as 0.1. That time now counts, and 8502's record gives the same waits. This change has not been reviewed. |
+| `RepeatsTest`: a second leader waits 7.5 s, not 10 | Yes. 2.5 s are spent. | Yes, to 10 ms both ways. |
+| `RepeatsTest`: an unsaved step gives 10 s, not 1 | Yes. The old value was finding 16. | For that client, yes. But the class now passes without the check for unsaved steps in `PortEnd.isIdle`. The old test, with the reader's session closed before the handover, catches that. |
 
 ## Wrong guesses
 

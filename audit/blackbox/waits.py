@@ -10,7 +10,7 @@ LIMIT_S = 2.0
 
 
 def _waits(case: Case, operations: list[Operation], faults: list[Fault]) -> Iterator[tuple[Operation, float]]:
-    """A put must wait while the reader's oldest take is stuck at a failing server. Only what follows is timed."""
+    """A put must wait while the reader's oldest take is stuck at a failing server. The rest is timed."""
     takes = [each for each in operations if each.port == case.waiting_port]
     seq_in = {take.step: take.seq for take in takes if take.step}
     spans = [(take, max(exchange.sent, fault.began), min(exchange.ended, fault.lifted))
@@ -19,10 +19,19 @@ def _waits(case: Case, operations: list[Operation], faults: list[Fault]) -> Iter
     next_served = float("inf")  # The take that gets this put's item or, if that is lost, the next one that flows.
     for put in reversed([each for each in operations if each.is_put]):
         next_served = seq_in.get(put.step or "", next_served)
-        freed = [min(until, put.answered) for take, since, until in spans if since < min(until, put.answered)
+        stuck = [(since, min(until, put.answered)) for take, since, until in spans
+                 if max(since, put.sent) < min(until, put.answered)
                  and (take.seq == next_served if take.step else take.seq < next_served)]
         if not any(move.overlaps(put.sent, put.answered) for move in moves):
-            yield put, put.answered - max([put.sent, *freed])
+            yield put, _longest_gap(put.sent, put.answered, stuck)
+
+
+def _longest_gap(start: float, end: float, spans: list[tuple[float, float]]) -> float:
+    longest_s = 0.0
+    for since, until in sorted(spans):
+        longest_s = max(longest_s, since - start)
+        start = max(start, until)
+    return max(longest_s, end - start)
 
 
 def longest_waits(record: Record, operations: list[Operation],

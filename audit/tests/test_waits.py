@@ -9,10 +9,11 @@ from blackbox.waits import check_waits
 from .test_meanings import record_of
 
 
-def is_late(stuck_seq: int, stuck_until: float, lifted: float, second_step: str = "in>2 out<2") -> bool:
+def is_late(stuck_seq: int, stuck_until: float, lifted: float, second_step: str = "in>2 out<2",
+            began: float = 1.2) -> bool:
     """The second put waits from 2 s to 6 s, while one take is open at a failing server."""
     record = record_of("lossy-busy-http-aaa", f"in>1 out<1; {second_step}; in>3 out<3")
-    record.faults.append(Fault("pause", ["s2"], 1.2, lifted, 7, 0))
+    record.faults.append(Fault("pause", ["s2"], began, lifted, 7, 0))
     for exchange in record.exchanges:
         exchange.request["timeoutMs"] = 6000
         if exchange.method == "put" and exchange.request["seq"] == 2:
@@ -33,6 +34,10 @@ class WaitsTest(unittest.TestCase):
     def test_it_is_timed_once_the_fault_or_the_request_has_ended(self) -> None:
         self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=3))
         self.assertTrue(is_late(stuck_seq=2, stuck_until=3, lifted=5))
+
+    def test_it_is_timed_until_the_take_gets_stuck(self) -> None:
+        self.assertFalse(is_late(stuck_seq=2, stuck_until=6, lifted=6, began=3))
+        self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=6, began=5))
 
     def test_no_other_take_is_an_excuse(self) -> None:
         self.assertTrue(is_late(stuck_seq=1, stuck_until=6, lifted=5))
