@@ -289,7 +289,7 @@ Found:
 
 17. **A farewell between ca13717 and a build from da28bc0 to c10399c breaks the engine that hears it.** The message gained a term, and a field changed its type, on
     the same channel. In 8504 at least four new leaders failed to parse one and gave up the lead. Only the logs showed it, and the audit does not read them.
-    3e7cf06 and earlier have no such channel.
+    3e7cf06 and earlier have no such channel. Farewells have since moved to a new channel, which this audit has not run.
 18. **The exact match also lets off a reader that has asked again.** It was named with one take, was served, and had its next take waiting when the leader fell.
     In the simulator it gets 1 s, where adacb6a gave it 10. The docs cover this only as "all other clients".
 

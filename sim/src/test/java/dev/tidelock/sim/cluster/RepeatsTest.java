@@ -163,6 +163,18 @@ class RepeatsTest {
     }
 
     @Test
+    void aPortWhoseLastStepIsNotSavedIsNotIdle() {
+        cluster.host(SHARD).stalled = true;
+        reader.take();
+        cluster.run(10);
+        cluster.open("in", "second").put(Service.item(2));
+        cluster.run(2500);
+        reader.session.close();
+        handOver();
+        assertLosesAnItemAfter(1000);
+    }
+
+    @Test
     void aPortThatStillAwaitsRepeatsIsNotIdle() {
         cluster.elect(SHARD);
         cluster.run(500);
