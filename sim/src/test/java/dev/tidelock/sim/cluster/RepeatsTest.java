@@ -153,22 +153,14 @@ class RepeatsTest {
 
     @Test
     void aClientWhoseLastStepIsNotSavedIsExpected() {
-        cluster.host(SHARD).stalled = true;
-        reader.take();
-        cluster.run(10);
-        cluster.open("in", "second").put(Service.item(2));
-        cluster.run(2500);
+        fireAStepThatStaysUnsaved();
         handOver();
         assertLosesAnItemAfter(10_000);
     }
 
     @Test
     void aPortWhoseLastStepIsNotSavedIsNotIdle() {
-        cluster.host(SHARD).stalled = true;
-        reader.take();
-        cluster.run(10);
-        cluster.open("in", "second").put(Service.item(2));
-        cluster.run(2500);
+        fireAStepThatStaysUnsaved();
         reader.session.close();
         handOver();
         assertLosesAnItemAfter(1000);
@@ -189,6 +181,14 @@ class RepeatsTest {
         cluster.elect(SHARD);
         cluster.host(SHARD).engine.admin().hearFarewell(farewell);
         assertLosesAnItemAfter(1000);
+    }
+
+    private void fireAStepThatStaysUnsaved() {
+        cluster.host(SHARD).stalled = true;
+        reader.take();
+        cluster.run(10);
+        cluster.open("in", "second").put(Service.item(2));
+        cluster.run(2500);
     }
 
     private void handOver() {
