@@ -115,6 +115,11 @@ final class PortSession implements Session {
         end();
     }
 
+    @Override
+    public void detach() {
+        close();
+    }
+
     void noteWaiting(long seq) {
         lowestSeq = Math.min(lowestSeq, seq);
         highestSeq = Math.max(highestSeq, seq);

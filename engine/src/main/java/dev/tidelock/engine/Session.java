@@ -2,7 +2,10 @@ package dev.tidelock.engine;
 
 import dev.tidelock.model.Value;
 
-/** One connection of one client to one port. A client may have several at once. */
+/**
+ * One connection of one client to one port. A client may have several at once. An open session is a sign of its client,
+ * so one that has fallen silent must be detached.
+ */
 public interface Session {
     long NO_TIMEOUT = Long.MAX_VALUE;
 
@@ -25,6 +28,13 @@ public interface Session {
      */
     void forget();
 
-    /** The connection has closed. Its operations stop waiting for a step, and the caller hears nothing more. */
+    /** The client has closed its connection. Its operations are withdrawn, and the caller hears nothing more. */
     void close();
+
+    /**
+     * The way to the client has broken: a forwarding server died, the connection fell silent, or this server is
+     * stopping. Saved requests stay, under their timeout or lease, and the others stop waiting. The caller hears nothing
+     * more.
+     */
+    void detach();
 }

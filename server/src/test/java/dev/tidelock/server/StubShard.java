@@ -171,6 +171,11 @@ final class StubShard implements Leadership, Engine {
             public void close() {
                 heard.add("close");
             }
+
+            @Override
+            public void detach() {
+                heard.add("detach");
+            }
         };
     }
 
