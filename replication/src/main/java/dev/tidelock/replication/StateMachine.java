@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 
 /**
@@ -28,12 +27,8 @@ public interface StateMachine {
      */
     void restore(InputStream snapshot) throws IOException;
 
-    /**
-     * This copy leads in the term, and every record of earlier terms has been applied.
-     *
-     * @param outage about how long ago the last leader stopped working; zero if this copy cannot tell
-     */
-    void becameLeader(long term, Duration outage);
+    /** This copy leads in the term, and every record of earlier terms has been applied. */
+    void becameLeader(long term);
 
     /**
      * This copy no longer leads. Follows each {@link #becameLeader}, also when the group is stopped. Records that

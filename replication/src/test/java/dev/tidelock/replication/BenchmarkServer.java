@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -114,7 +113,7 @@ final class BenchmarkServer implements StateMachine {
     public void restore(InputStream snapshot) {}
 
     @Override
-    public void becameLeader(long term, Duration outage) {
+    public void becameLeader(long term) {
         this.term = term;
     }
 

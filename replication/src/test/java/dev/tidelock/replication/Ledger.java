@@ -5,7 +5,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -79,7 +78,7 @@ final class Ledger implements StateMachine {
     }
 
     @Override
-    public synchronized void becameLeader(long term, Duration outage) {
+    public synchronized void becameLeader(long term) {
         termsLed.add(term);
         leadingTerm = term;
     }

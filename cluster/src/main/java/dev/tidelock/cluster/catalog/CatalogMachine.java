@@ -6,7 +6,6 @@ import dev.tidelock.replication.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -85,7 +84,7 @@ public final class CatalogMachine implements StateMachine {
     }
 
     @Override
-    public void becameLeader(long term, Duration outage) {
+    public void becameLeader(long term) {
         leading.began(this, term);
     }
 

@@ -6,8 +6,6 @@ public final class Channels {
     public static final int LEADERS = 1;
     static final int CALLS = 2;
     static final int CANCELS = 3;
-    // 4 is taken by an earlier layout of farewells.
-    public static final int FAREWELLS = 5;
 
     private Channels() {}
 }

@@ -45,13 +45,8 @@ public final class Copies {
             Copy.CatalogDuty duty) {
         this.self = transport.serverId();
         this.replication = replication;
-        this.context = new Copy.Context(
-                view,
-                leaders,
-                new Frames(transport, leaders, running::get, tally),
-                new Farewells(transport, view, running::get),
-                tally,
-                duty);
+        this.context =
+                new Copy.Context(view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
         replication.storedGroups().forEach(group -> stored.add(Copy.shardOf(group)));
     }
 

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,10 +28,7 @@ public final class Copy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    record Context(
-            CatalogView view, Leaders leaders, Frames frames, Farewells farewells, Tally tally, CatalogDuty duty) {}
-
-    private record Words(long term, ByteString bytes) {}
+    record Context(CatalogView view, Leaders leaders, Frames frames, Tally tally, CatalogDuty duty) {}
 
     private final int shard;
     private final Context context;
@@ -41,7 +36,6 @@ public final class Copy {
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
     private final Standby standby = new Standby();
-    private final AtomicReference<@Nullable Words> farewell = new AtomicReference<>();
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
     private volatile boolean broken;
@@ -105,31 +99,8 @@ public final class Copy {
         return broken;
     }
 
-    /** It may come before this copy is elected, or after. A deposed leader's may come after its successor's. */
-    void hearFarewell(long term, ByteString bytes) {
-        farewell.updateAndGet(kept -> kept != null && kept.term() > term ? kept : new Words(term, bytes));
-        passOnFarewell();
-    }
-
-    private void passOnFarewell() {
-        EngineHost current = host();
-        if (current != null) {
-            Words words = farewell.getAndSet(null);
-            if (words != null) {
-                current.submit(0, engine -> engine.admin().hearFarewell(words.bytes()));
-            }
-        }
-    }
-
     /** From the steward's thread, now and then. */
     void prepareForFailover() {
-        EngineHost current = host();
-        if (current != null) {
-            current.submit(
-                    0,
-                    engine -> context.farewells()
-                            .send(shard, current.term(), engine.admin().farewell(false)));
-        }
         if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading)) {
             Thread.ofPlatform()
                     .name("warm-up-" + shard)
@@ -199,7 +170,6 @@ public final class Copy {
             EngineHost next = new EngineHost(shard, term, engine, fences, this, context.tally());
             host = next;
             elected(term);
-            passOnFarewell();
             next.start();
         }
 
@@ -232,13 +202,6 @@ public final class Copy {
                 broken = true;
                 context.leaders().deposed(shard);
             }
-        }
-
-        @Override
-        public void retired(long term, ByteString words) {
-            context.farewells().send(shard, term, words);
-            // This copy may be elected again.
-            hearFarewell(term, words);
         }
 
         @Override

@@ -47,9 +47,6 @@ public final class EngineHost implements Leadership {
 
         /** The engine has thrown. It runs no more, so this copy must give up the lead. */
         void broke(EngineHost host);
-
-        /** The term is over, and the engine has not thrown. */
-        void retired(long term, ByteString farewell);
     }
 
     private final int shard;
@@ -70,7 +67,6 @@ public final class EngineHost implements Leadership {
     private final Map<String, Long> fences;
     private final Engine engine;
     private final Turns turns;
-    private boolean broken;
     /** Zero unless the engine's thread sleeps. */
     private long sleepsUntilNanos;
 
@@ -286,9 +282,6 @@ public final class EngineHost implements Leadership {
         turning.lock();
         try {
             serve(surroundings.group());
-            if (!broken) {
-                surroundings.retired(term, engine.admin().farewell(true));
-            }
         } catch (RuntimeException | Error e) {
             broke(e);
         } finally {
@@ -305,7 +298,6 @@ public final class EngineHost implements Leadership {
                 shard,
                 term,
                 cause);
-        broken = true;
         end();
         tally.engineFailures.increment();
         surroundings.broke(this);

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
@@ -70,9 +69,6 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
 
         @Override
         public void broke(EngineHost host) {}
-
-        @Override
-        public void retired(long term, ByteString farewell) {}
 
         @Override
         public void append(long expectedTerm, byte[] record, Group.Completion completion) {

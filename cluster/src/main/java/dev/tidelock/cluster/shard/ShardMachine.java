@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,8 +137,8 @@ final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public synchronized void becameLeader(long term, Duration outage) {
-        leading.began(term, state.lead(term, EngineHost.nowNanos(), outage.toNanos()), fences);
+    public synchronized void becameLeader(long term) {
+        leading.began(term, state.lead(term, EngineHost.nowNanos()), fences);
     }
 
     @Override

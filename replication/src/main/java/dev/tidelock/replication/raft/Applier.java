@@ -13,7 +13,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tidelock.replication.StateMachine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -111,11 +110,10 @@ final class Applier extends StateMachineAdapter {
 
     private void lead(long term) {
         long leaderlessMillis = run.elections.leaderlessMillis();
-        Duration outage = run.elections.outage();
         long beganNanos = System.nanoTime();
         leadership = new Leadership(term, run.node, run.options.maxOutstandingBytes());
         run.elections.becameLeader();
-        machine.becameLeader(term, outage);
+        machine.becameLeader(term);
         LOG.info(
                 "Leading {} in term {}, after {} ms without a leader and {} ms to take over",
                 run.groupId,

@@ -1,7 +1,6 @@
 package dev.tidelock.replication.raft;
 
 import dev.tidelock.replication.Stalls;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,7 +33,6 @@ final class Elections {
     private long votedUntilNanos = heardNanos;
     private final Map<String, Long> gaveWayAtNanos = new HashMap<>();
     private String lastLeader = "";
-    private long stuckNanos;
     private @Nullable String untoldLoss;
     private long candidacyTerm;
     private long candidacyEndsNanos;
@@ -68,7 +66,6 @@ final class Elections {
         leader = serverId;
         lastLeader = serverId;
         heardNanos = now;
-        stuckNanos = 0;
         campaignNanos = heardNanos;
         votedUntilNanos = heardNanos;
         gaveWayAtNanos.clear();
@@ -94,14 +91,6 @@ final class Elections {
         }
     }
 
-    /** A leader resigns when it has committed nothing for about as long as a silence is borne. */
-    synchronized void resigned(String serverId) {
-        if (serverId.equals(leader)) {
-            stuckNanos = patienceNanos();
-        }
-        lost(serverId, "has resigned");
-    }
-
     /** Why this copy has given up its leader, once for each time that it does. */
     synchronized @Nullable String takeLoss() {
         String loss = untoldLoss;
@@ -112,13 +101,6 @@ final class Elections {
     /** How long ago a leader was last heard; or this copy started, if none was. */
     synchronized long leaderlessMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
-    }
-
-    /** About how long ago the last leader stopped working. Zero unless this copy followed it. */
-    synchronized Duration outage() {
-        return lastLeader.isEmpty() || lastLeader.equals(self)
-                ? Duration.ZERO
-                : Duration.ofNanos(System.nanoTime() - heardNanos + stuckNanos);
     }
 
     synchronized void becameLeader() {

@@ -132,7 +132,7 @@ final class Receiver {
     private Message preVote(String from, RequestVoteRequest request) {
         long term = node.term();
         if (request.getTerm() > term) {
-            run.elections.resigned(from);
+            run.elections.lost(from, "has resigned");
         }
         Position candidate = Position.ofCandidate(request);
         boolean granted = node.getNodeState() == State.STATE_FOLLOWER

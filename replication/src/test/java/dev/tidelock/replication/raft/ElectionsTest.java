@@ -41,27 +41,6 @@ class ElectionsTest {
     }
 
     @Test
-    void anOutageIncludesTheTimeThatALeaderTakesToResign() {
-        Elections b = following("b", "a");
-        b.resigned("c");
-        assertThat(b.outage()).isLessThan(Duration.ofHours(1));
-        b.resigned("a");
-        assertThat(b.outage()).isGreaterThanOrEqualTo(Duration.ofHours(1));
-        b.heardFromLeader("c");
-        assertThat(b.outage()).isLessThan(Duration.ofHours(1));
-    }
-
-    @Test
-    void onlyAFollowerKnowsHowLongAnOutageHasLasted() {
-        assertThat(new Elections("b", 1, new Stalls(System::nanoTime), () -> {}).outage())
-                .isZero();
-        Elections b = following("b", "a");
-        b.becameLeader();
-        b.steppedDown();
-        assertThat(b.outage()).isZero();
-    }
-
-    @Test
     void aDeafLeadersPreVoteDoesNotKeepTheOthersFromGivingWayToEachOther() {
         Elections a = following("a", "c");
         Elections b = following("b", "c");
