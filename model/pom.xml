@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidelock</groupId>
     <artifactId>tidelock</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tidelock-model</artifactId>
   <dependencies>
@@ -25,4 +25,12 @@
       <artifactId>commons-text</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/filtered</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -53,9 +53,6 @@ public interface Admin {
      */
     void limitStoredBytes(long bytes);
 
-    /** Every server reads records of this version, so the engine may use what needs it. Until then it uses only the first. */
-    void allowRecordFormat(int version);
-
     /**
      * What the next leader should know: the clients that will have requests to repeat and, if the term is over, the
      * ports at which nobody will. A leader may get no chance to speak then, so it is also asked now and then.

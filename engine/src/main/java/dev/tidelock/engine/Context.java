@@ -48,9 +48,6 @@ final class Context {
     private long rounds;
     long nowNanos;
 
-    /** False while some server runs a release that knows no {@link Pledges}. */
-    boolean mayPledge;
-
     /** Buffered items and kept takes in all parts. */
     long storedBytes;
 

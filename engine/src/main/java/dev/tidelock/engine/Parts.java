@@ -3,7 +3,6 @@ package dev.tidelock.engine;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
-import dev.tidelock.engine.store.Format;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Store;
@@ -148,11 +147,6 @@ final class Parts implements Admin, Links.Listener {
     @Override
     public void limitStoredBytes(long bytes) {
         context.storedBytesLimit = bytes;
-    }
-
-    @Override
-    public void allowRecordFormat(int version) {
-        context.mayPledge = version >= Format.PLEDGES_VERSION;
     }
 
     @Override

@@ -38,7 +38,7 @@ final class Pledges {
 
     /** Returns whether the vote on a share that has just been written may go at once. Pledges its ports if need be. */
     boolean admit(RoundId round, List<Integer> route, List<Hold> holds) {
-        if (!context.mayPledge || !holds.stream().allMatch(Pledges::isKnownToDecider)) {
+        if (!holds.stream().allMatch(Pledges::isKnownToDecider)) {
             return false;
         }
         Chain chain = Chain.of(round);

@@ -1,8 +1,8 @@
 package dev.tidelock.cli.command;
 
+import dev.tidelock.model.Release;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -118,8 +118,7 @@ public final class RootCommand {
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = RootCommand.class.getPackage().getImplementationVersion();
-            return new String[] {"Tidelock " + Objects.requireNonNullElse(version, "(unpackaged)")};
+            return new String[] {"Tidelock " + Release.VERSION};
         }
     }
 }

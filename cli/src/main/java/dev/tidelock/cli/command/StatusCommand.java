@@ -59,12 +59,13 @@ final class StatusCommand implements Callable<Integer> {
                         ? "Healthy: every shard has a leader, and every copy has caught up."
                         : "Degraded: %s unavailable, %d under-replicated."
                                 .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated()));
-        Output.table("SERVER,SITE,MACHINE,ADDRESS,HTTP,STATE", status.servers(), server -> new Object[] {
+        Output.table("SERVER,SITE,MACHINE,ADDRESS,HTTP,VERSION,STATE", status.servers(), server -> new Object[] {
             server.id(),
             server.site(),
             server.machine(),
             server.address(),
             server.http(),
+            server.version(),
             (server.up() ? "up" : "down") + (server.state().equals("active") ? "" : ", " + server.state())
         });
         List<ShardStatus> shards = Stream.concat(Stream.of(status.catalog()), status.shards().stream())

@@ -150,7 +150,8 @@ final class Census {
                 server.address(),
                 server.http(),
                 surveys.containsKey(server.id()),
-                enrolment.state().name().toLowerCase(Locale.ROOT));
+                enrolment.state().name().toLowerCase(Locale.ROOT),
+                enrolment.version());
     }
 
     private Status.ShardStatus status(Shard shard) {

@@ -21,7 +21,14 @@ public record Status(@Nullable String connector) {
 
     /** {@code state} is "active", "draining" or "away"; an away server's copies are being made again elsewhere. */
     public record ServerStatus(
-            String id, String site, String machine, String address, String http, boolean up, String state) {}
+            String id,
+            String site,
+            String machine,
+            String address,
+            String http,
+            boolean up,
+            String state,
+            String version) {}
 
     /**
      * One replicated group.

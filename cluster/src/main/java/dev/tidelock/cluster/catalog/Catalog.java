@@ -67,11 +67,6 @@ public record Catalog(
                 .toList();
     }
 
-    /** The latest version of a shard's records that all members are known to read. */
-    public int recordFormat() {
-        return members().stream().mapToInt(Enrolment::recordFormat).min().orElse(0);
-    }
-
     /** Every shard but the catalog's own. */
     public List<Shard> dataShards() {
         return shards.stream().filter(shard -> shard.id() != Shard.CATALOG).toList();

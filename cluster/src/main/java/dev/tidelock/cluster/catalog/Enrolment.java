@@ -1,13 +1,21 @@
 package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.cluster.Server;
+import java.util.Objects;
 
 /**
  * A server's row in the catalog.
  *
- * @param recordFormat the latest version of a shard's records that it reads; 0 from release 0.1, which reads version 1
+ * @param version the release that it last ran
  */
-public record Enrolment(Server server, State state, int recordFormat) {
+public record Enrolment(Server server, State state, String version) {
+    /** Its rows have no version. */
+    private static final String FIRST_RELEASE = "0.1.0";
+
+    public Enrolment {
+        version = Objects.requireNonNullElse(version, FIRST_RELEASE);
+    }
+
     /** Only an active server is given copies. */
     public enum State {
         ACTIVE,
@@ -18,6 +26,6 @@ public record Enrolment(Server server, State state, int recordFormat) {
     }
 
     public Enrolment in(State next) {
-        return new Enrolment(server, next, recordFormat);
+        return new Enrolment(server, next, version);
     }
 }

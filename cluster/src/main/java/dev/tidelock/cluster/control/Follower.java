@@ -14,7 +14,7 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Leaders;
-import dev.tidelock.engine.store.Format;
+import dev.tidelock.model.Release;
 import dev.tidelock.replication.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,7 +162,7 @@ public final class Follower {
                 copies.fit(),
                 copies.stored(),
                 copies.led(),
-                Format.VERSION);
+                Release.VERSION);
     }
 
     /** The catalog may have moved since this view was taken, so the founders and one other server are asked too. */

@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
-    private static final Duration LONE_FOUNDER_LISTENS = Duration.ofSeconds(2);
     private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(3);
     private static final int MANY_SERVERS = 32;
     private static final Duration JOIN_SPREAD_PER_SERVER = Duration.ofMillis(15);
@@ -99,10 +98,6 @@ final class Founding {
             var _ = fetch.apply(Set.copyOf(
                     identify(List.of(Follower.anyOf(config.founders()))).values()));
         }
-        // Version 0.1 let a lone founder's cluster grow. Its leaders, if they are up, will call on the founder.
-        boolean mayHaveGrown =
-                config.standsAlone() && !config.listen().getAddress().isLoopbackAddress();
-        Deadline listening = Deadline.after(mayHaveGrown ? LONE_FOUNDER_LISTENS : Duration.ZERO);
         Deadline complain = Deadline.after(Duration.ofSeconds(20));
         Map<String, String> founders = new HashMap<>();
         for (Duration pause = Follower.MIN_RETRY; isInDoubt(view.get()); pause = Follower.backOff(pause)) {
@@ -123,7 +118,7 @@ final class Founding {
             if (gathered && answered.containsAll(sources) && founders.keySet().containsAll(config.founders())) {
                 if (view.known()) {
                     return;
-                } else if (listening.passed() && founders.containsValue(transport.serverId())) {
+                } else if (founders.containsValue(transport.serverId())) {
                     found.accept(founders.values().stream().distinct().sorted().toList());
                 }
             }

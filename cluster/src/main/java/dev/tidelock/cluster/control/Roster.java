@@ -32,7 +32,7 @@ final class Roster implements Attendance {
      * @param fit its disk can keep copies
      * @param stored the shards of which it has files
      * @param led the shards that it leads
-     * @param recordFormat see {@link Enrolment}
+     * @param release the version of Tidelock that it runs
      */
     record Beat(
             Server server,
@@ -42,7 +42,7 @@ final class Roster implements Attendance {
             boolean fit,
             Set<Integer> stored,
             Set<Integer> led,
-            int recordFormat) {}
+            String release) {}
 
     static final Method<Beat, ByteString> BEAT = new Method<>("beat", Beat.class, ByteString.class);
 
@@ -74,7 +74,7 @@ final class Roster implements Attendance {
         Enrolment known = catalog.servers().get(beat.server().id());
         if (known == null
                 || !known.server().equals(beat.server())
-                || known.recordFormat() != beat.recordFormat()
+                || !known.version().equals(beat.release())
                 || (known.state() == Enrolment.State.AWAY && beat.fit())
                 || known.state() == Enrolment.State.REMOVED) {
             writer.update(edit -> enrol(edit, beat));
@@ -118,12 +118,8 @@ final class Roster implements Attendance {
         lastJoinNanos = System.nanoTime();
         // Counted as heard before the edit commits, or it could be marked away again at once.
         note(beat);
-        if (known != null && known.recordFormat() < beat.recordFormat()) {
-            // While it ran the older release, the server dropped the formats from the rows that it learned.
-            edit.base().members().forEach(edit::put);
-        }
         edit.put(new Enrolment(
-                server, state == Enrolment.State.DRAINING ? state : Enrolment.State.ACTIVE, beat.recordFormat()));
+                server, state == Enrolment.State.DRAINING ? state : Enrolment.State.ACTIVE, beat.release()));
     }
 
     /** See {@link Founding}. */

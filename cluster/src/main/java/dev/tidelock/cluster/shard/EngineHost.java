@@ -58,7 +58,6 @@ public final class EngineHost implements Leadership {
     private final EndActions endActions = new EndActions();
     private final Set<Consumer<Server>> successorListeners = ConcurrentHashMap.newKeySet();
     private final ReentrantLock turning = new ReentrantLock();
-    private int recordFormat;
     private volatile boolean ended;
     private volatile boolean wakeOnInput;
     private volatile boolean relayDue;
@@ -105,14 +104,6 @@ public final class EngineHost implements Leadership {
 
     long term() {
         return term;
-    }
-
-    /** From the steward's thread. */
-    void allowRecordFormat(int version) {
-        if (version != recordFormat) {
-            recordFormat = version;
-            submit(0, allowed -> allowed.admin().allowRecordFormat(version));
-        }
     }
 
     long inboxBytes() {

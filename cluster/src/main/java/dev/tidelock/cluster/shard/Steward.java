@@ -48,7 +48,6 @@ public final class Steward implements AutoCloseable {
     private long assignedVersion;
     private boolean assignedConfirmed;
     private boolean housed;
-    private int recordFormat;
     private Deadline chores = Deadline.after(Duration.ZERO);
 
     // Guarded by this.
@@ -155,7 +154,6 @@ public final class Steward implements AutoCloseable {
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
                     && (housed || !new Staffing(catalog).isWaiting(self));
-            recordFormat = catalog.recordFormat();
             assignedVersion = catalog.version();
             assignedConfirmed = confirmed;
         }
@@ -167,12 +165,6 @@ public final class Steward implements AutoCloseable {
             reports.forEach(report -> report.lagging().forEach(server -> leaders.claim(report.shard(), server)));
             gauges.sample(catalog, reports);
             copies.all().forEach(Copy::prepareForFailover);
-        }
-        for (Copy copy : copies.all()) {
-            EngineHost host = copy.host();
-            if (host != null) {
-                host.allowRecordFormat(recordFormat);
-            }
         }
         handovers.review(catalog);
         health = judge(catalog);

@@ -11,7 +11,8 @@ public final class Catalogs {
     public static Catalog crowd(int servers) {
         return edited(Catalog.EMPTY, edit -> {
             for (int i = 0; i < servers; i++) {
-                edit.put(new Enrolment(new Server("s" + i, "a", "m", "", "", "", 0.1), Enrolment.State.ACTIVE, 0));
+                edit.put(
+                        new Enrolment(new Server("s" + i, "a", "m", "", "", "", 0.1), Enrolment.State.ACTIVE, "0.2.0"));
             }
         });
     }

@@ -120,8 +120,8 @@ class RepairPlanTest {
     @Test
     void aShardMadeWithTooFewCopiesGrowsOnlyOnceItHasFormed() {
         enrol(2, 2, 2);
-        edit(edit ->
-                edit.put(new Enrolment(new Server("late", "site2", "late", "", "", "", 0), Enrolment.State.ACTIVE, 0)));
+        edit(edit -> edit.put(
+                new Enrolment(new Server("late", "site2", "late", "", "", "", 0), Enrolment.State.ACTIVE, "0.2.0")));
         Attendance onlyFirstLed = new Attendance() {
             @Override
             public boolean present(String server) {
@@ -194,7 +194,7 @@ class RepairPlanTest {
             for (int i = 0; i < servers; i++) {
                 int machine = i % machines;
                 Server server = new Server("s" + i, "site" + machine % sites, "machine" + machine, "", "", "", cores);
-                edit.put(new Enrolment(server, Enrolment.State.ACTIVE, 0));
+                edit.put(new Enrolment(server, Enrolment.State.ACTIVE, "0.2.0"));
             }
         });
         edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));

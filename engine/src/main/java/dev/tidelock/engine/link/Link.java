@@ -22,7 +22,6 @@ final class Link {
     private long sent;
     private long received;
     private boolean up;
-    private boolean peerTakesParcels;
     private long heardNanos;
 
     Link(Links links, int peer, long nowNanos) {
@@ -38,8 +37,7 @@ final class Link {
                 .setShard(shard)
                 .setSender(sender)
                 .setReceiver(receiver)
-                .setSeq(seq)
-                .setTakesParcels(true);
+                .setSeq(seq);
     }
 
     boolean isUp() {
@@ -52,7 +50,7 @@ final class Link {
 
     void send(Messages.Message message, List<Integer> way, Urgency urgency) {
         if (up) {
-            outbox.add(message, peerTakesParcels ? way : List.of(), urgency);
+            outbox.add(message, way, urgency);
         }
     }
 
@@ -62,7 +60,7 @@ final class Link {
      */
     boolean pass(Label label, Link onward, long nowNanos) {
         boolean inTurn = up && label.seq() == received + 1 && label.isBetween(theirs, own);
-        if (!inTurn || !onward.up || !onward.peerTakesParcels || onward.outbox.holdsParcel()) {
+        if (!inTurn || !onward.up || onward.outbox.holdsParcel()) {
             return false;
         }
         received++;
@@ -90,7 +88,6 @@ final class Link {
         }
         received++;
         heardNanos = nowNanos;
-        peerTakesParcels = frame.getTakesParcels();
         if (!up) {
             up = true;
             links.listener().linkUp(peer);

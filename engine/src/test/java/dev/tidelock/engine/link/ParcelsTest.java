@@ -24,7 +24,6 @@ class ParcelsTest {
     private final class Shard implements Links.Listener {
         final int id;
         final Links links;
-        boolean ofEarlierRelease;
 
         Shard(int id) {
             this.id = id;
@@ -33,7 +32,7 @@ class ParcelsTest {
         }
 
         void flush() {
-            links.flush(nowNanos, (peer, frame) -> shards.get(peer).take(ofEarlierRelease ? aged(frame) : frame));
+            links.flush(nowNanos, (peer, frame) -> shards.get(peer).take(frame));
         }
 
         void take(ByteString frame) {
@@ -102,28 +101,6 @@ class ParcelsTest {
         assertThat(heard).containsExactly("1 loses 0");
     }
 
-    @Test
-    void aShardOfAnEarlierReleaseGetsNoParcels() {
-        shards.get(3).ofEarlierRelease = true;
-        idle(200);
-
-        send(TO_THE_END, 7, Urgency.NOW);
-        shards.get(2).links.sendAlong(List.of(3, 4, 5), message(8), Urgency.NOW);
-        shards.get(2).flush();
-
-        assertThat(heard).containsExactly("2 hears 7", "3 hears 8");
-    }
-
-    @Test
-    void aStrayParcelIsAFrameWithoutAVersionToAnEarlierRelease() {
-        List<ByteString> sent = new ArrayList<>();
-        shards.getFirst().links.sendAlong(TO_THE_END, message(7), Urgency.NOW);
-        shards.getFirst().links.flush(nowNanos, (_, frame) -> sent.add(frame));
-
-        assertThat(Links.parse(Messages.Frame.parser(), sent.getFirst()).getVersion())
-                .isZero();
-    }
-
     private void send(List<Integer> way, int number, Urgency urgency) {
         shards.getFirst().links.sendAlong(way, message(number), urgency);
         shards.getFirst().flush();
@@ -138,9 +115,5 @@ class ParcelsTest {
 
     private static Messages.Message message(int number) {
         return Messages.Message.newBuilder().setDeployment(number).build();
-    }
-
-    private static ByteString aged(ByteString frame) {
-        return Links.read(frame).toBuilder().clearTakesParcels().build().toByteString();
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Hello(String clusterId, String serverId, String address, long lostRepliesUpTo) {
     private static final int MAGIC = 0x544c4b50;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int PREFIX_BYTES = 8;
 
     ByteBuf encode(ByteBufAllocator allocator) throws IOException {

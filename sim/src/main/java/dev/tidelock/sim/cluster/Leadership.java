@@ -7,7 +7,6 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.link.Links;
-import dev.tidelock.engine.store.Format;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -45,8 +44,6 @@ final class Leadership {
         this.random = random;
         this.engine = engine;
         this.commits = new Pipe(clock, random, (1 + random.nextLong(12)) * Clock.MILLISECOND);
-        // Some leaders have yet to hear that the last server has been upgraded.
-        engine.admin().allowRecordFormat(random.nextInt(8) == 0 ? 1 : Format.VERSION);
         wakeAt(clock.nanos());
     }
 

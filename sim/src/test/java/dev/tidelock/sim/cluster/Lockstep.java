@@ -9,7 +9,6 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
-import dev.tidelock.engine.store.Format;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
 import java.util.ArrayDeque;
@@ -49,7 +48,6 @@ final class Lockstep {
         private Host(ShardState log, long outageMillis) {
             this.log = log;
             this.engine = log.lead(++terms, millis * Clock.MILLISECOND, outageMillis * Clock.MILLISECOND);
-            engine.admin().allowRecordFormat(Format.VERSION);
         }
 
         private void takeTurn() {
