@@ -29,6 +29,7 @@ final class PortSession implements Session {
     /** The latest answers, unless the caller has been told something else since. */
     private @Nullable Answers gathering;
 
+    private long ticket;
     private boolean announced;
     private boolean closed;
     private long lowestSeq = Long.MAX_VALUE;
@@ -54,6 +55,23 @@ final class PortSession implements Session {
             opened.whenNotHeld(() -> announce(port));
         } else {
             announce(port);
+        }
+    }
+
+    @Override
+    public void identify(long asker) {
+        ticket = asker;
+    }
+
+    @Override
+    public void withdraw(long seq) {
+        ClientLane open = lane;
+        if (open != null && open.waiting.get(seq) != null) {
+            Request request = open.waiting.own(seq);
+            request.sessions().stream()
+                    .filter(session -> session.ticket == ticket)
+                    .toList()
+                    .forEach(session -> open.withdraw(session, request));
         }
     }
 

@@ -9,6 +9,15 @@ import dev.tidelock.model.Value;
 public interface Session {
     long NO_TIMEOUT = Long.MAX_VALUE;
 
+    /** Says who is asking, before the first request. A saved request keeps the ticket of the last to ask for it. */
+    void identify(long ticket);
+
+    /**
+     * The client has closed the connection that had this session's ticket, so the operation no longer waits for anyone
+     * who asked under that ticket. There is no answer, but whatever the caller hears next waits for the withdrawal.
+     */
+    void withdraw(long seq);
+
     void put(long seq, Value value, long timeoutNanos);
 
     void take(long seq, long timeoutNanos);

@@ -138,6 +138,14 @@ final class StubShard implements Leadership, Engine {
         heard.add("open " + connector + "/" + port + " " + client);
         return new Session() {
             @Override
+            public void identify(long ticket) {}
+
+            @Override
+            public void withdraw(long seq) {
+                heard.add("withdraw " + seq);
+            }
+
+            @Override
             public void put(long seq, Value value, long timeoutNanos) {
                 heard.add("put " + seq + " " + value);
             }
