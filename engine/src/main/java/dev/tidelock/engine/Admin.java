@@ -48,8 +48,8 @@ public interface Admin {
     Runnable trace(long deployment, Consumer<TracedStep> listener);
 
     /**
-     * Bounds the buffered items and kept takes of all parts together, for this term. Beyond it, every buffer and client
-     * that holds over {@link Limits#MODEST_BYTES} waits.
+     * Bounds the heap that the items, clients and kept outcomes of all parts take, for this term. Beyond it, every buffer
+     * and client that holds over {@link Limits#MODEST_BYTES} waits, and if there are very many, so do smaller ones.
      */
     void limitStoredBytes(long bytes);
 

@@ -36,13 +36,14 @@ final class BufferEnd extends OwnEnd {
     /** Only for a large buffer that rounds fill. */
     private @Nullable Turnover turnover;
 
-    private long weighedBytes;
-    private boolean overLimit;
+    /** Null at the reading end of a whole buffer. */
+    private final @Nullable Weight weight;
 
     BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
         this.buffer = buffer;
         this.lane = store.end().kind() == End.Kind.PUSH ? new Places() : new Contents();
+        this.weight = kind() == End.Kind.PUSH || buffer.writerShard() != buffer.readerShard() ? new Weight() : null;
     }
 
     /** Items below this index fit into the buffer, if its reading end is here. */
@@ -109,20 +110,16 @@ final class BufferEnd extends OwnEnd {
 
     @Override
     boolean isOverLimit() {
-        return overLimit;
+        return weight != null && weight.isOverLimit();
     }
 
     /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */
     void weigh() {
-        if (kind() == End.Kind.POP && half == null) {
-            if (twin != null) {
-                twin.weigh();
-            }
-            return;
+        if (weight != null) {
+            var _ = weight.weigh(store.items().heapBytes());
+        } else if (twin != null) {
+            twin.weigh();
         }
-        region.part.noteStored(store.items().bytes() - weighedBytes);
-        weighedBytes = store.items().bytes();
-        overLimit = weighedBytes > region.part.allowance(Limits.BUFFER_BYTES);
     }
 
     /** A break that ends within the turn is none: the next round would be here before the other end's region has run. */
@@ -159,6 +156,34 @@ final class BufferEnd extends OwnEnd {
             }
         } else if (half != null) {
             half.changed();
+        }
+    }
+
+    private final class Weight extends Budget.Holder {
+        Weight() {
+            super(region.part, Budget.Kind.ITEMS);
+        }
+
+        @Override
+        boolean isOverOwnLimit() {
+            return store.items().bytes() > Limits.BUFFER_BYTES;
+        }
+
+        /** It may be where the items of another buffer go next. */
+        @Override
+        boolean makesRoom() {
+            return kind() == End.Kind.PUSH && region.emptiesBuffers;
+        }
+
+        @Override
+        void reviewed() {
+            lane.refresh();
+            changed();
+            region.decider.reconsider();
+            region.part.noteActivity();
+            if (half != null) {
+                half.changed();
+            }
         }
     }
 

@@ -24,7 +24,7 @@ final class ClientLane extends Lane {
     final LivePart part;
     final Chore sweep;
 
-    private final KeptTakes kept;
+    private final KeptOutcomes kept;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
@@ -40,10 +40,10 @@ final class ClientLane extends Lane {
         this.ledger = ledger;
         this.waiting = new Waiting(part, ledger.nextSeq());
         this.timeouts = new Timeouts(this, part.context);
-        this.kept = new KeptTakes(port);
+        this.kept = new KeptOutcomes(this);
         this.sweep = new Chore(part.context.sweeping::add, this::sweep);
         this.cursor = ledger.nextSeq();
-        kept.weigh(ledger.keptBytes());
+        kept.weigh();
     }
 
     @Override
@@ -102,7 +102,7 @@ final class ClientLane extends Lane {
         } else {
             if (seq > ledger.done()) {
                 part.write(new Effect.Done(port.store.index(), id, seq));
-                kept.weigh(ledger.keptBytes());
+                kept.weigh();
                 refresh();
                 part.noteActivity();
             }
@@ -148,8 +148,7 @@ final class ClientLane extends Lane {
         endSessions(Problem.FORGOTTEN, "the client has been erased");
         part.repeats.noteHeard(this);
         part.write(new Effect.Done(port.store.index(), id, position() - 1));
-        kept.weigh(ledger.keptBytes());
-        port.forget(this);
+        erase();
     }
 
     /** The session no longer waits. Unless another does, or a round holds it, the operation is gone. */
@@ -170,7 +169,7 @@ final class ClientLane extends Lane {
         }
         waiting.settled(seq);
         port.noteRequestEnded();
-        kept.weigh(ledger.keptBytes());
+        kept.weigh();
         if (!onceReleased.isEmpty() || timeouts.isFirstExpired()) {
             sweep.schedule();
         }
@@ -202,8 +201,13 @@ final class ClientLane extends Lane {
         due.forEach(Runnable::run);
         // After a failover or a freeze, a blank lane is the only sign that a first take is about to be repeated.
         if (isBlank() && part.isRunning() && !part.repeats.areAwaitedAt(port) && port.lane(id) == this) {
-            port.forget(this);
+            erase();
         }
+    }
+
+    private void erase() {
+        kept.close();
+        port.forget(this);
     }
 
     private boolean isBlank() {

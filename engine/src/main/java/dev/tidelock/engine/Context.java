@@ -22,6 +22,7 @@ final class Context {
     final Journal journal;
     final Links links;
     final Timers timers = new Timers();
+    final Budget budget;
 
     /** Regions that may be able to fire. */
     final Deque<Runnable> firing = new ArrayDeque<>();
@@ -48,15 +49,11 @@ final class Context {
     private long rounds;
     long nowNanos;
 
-    /** Buffered items and kept takes in all parts. */
-    long storedBytes;
-
-    long storedBytesLimit = Long.MAX_VALUE;
-
     Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.self = new Chain(store.shard(), term);
         this.journal = new Journal(store);
         this.links = new Links(store.shard(), term, listener);
+        this.budget = new Budget(this);
         this.nowNanos = nowNanos;
     }
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's way to change durable state: each effect applies at once, and joins the turn's record. */
 final class Journal {
+    /** A turn stops firing here, so that one record stays small and new requests are heard. */
+    private static final int RECORD_BYTES = 4 << 20;
+
     private static final int STEP_NUMBER_BITS = 46;
     private static final long STEPS_RESERVED_AT_ONCE = 1 << 20;
 
@@ -52,6 +55,10 @@ final class Journal {
 
     boolean isEmpty() {
         return record.isEmpty();
+    }
+
+    boolean isFull() {
+        return size() > RECORD_BYTES;
     }
 
     int size() {

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The engine: it takes a turn through the stages that {@link Context} lists. */
 final class Leader implements Engine {
-    /** A turn stops firing here, so that one record stays small and new requests are heard. */
-    private static final int RECORD_BYTES = 4 << 20;
-
     private static final int REGION_RUNS = 16_384;
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -69,7 +66,7 @@ final class Leader implements Engine {
 
     @Override
     public Turn fire(long nowNanos) {
-        if (context.journal.size() > RECORD_BYTES) {
+        if (context.journal.isFull()) {
             return relay(nowNanos);
         }
         work(nowNanos);
@@ -98,7 +95,7 @@ final class Leader implements Engine {
         context.timers.runDue(nowNanos);
         for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
             context.firing.remove().run();
-            if (context.journal.size() > RECORD_BYTES) {
+            if (context.journal.isFull()) {
                 break;
             }
         }

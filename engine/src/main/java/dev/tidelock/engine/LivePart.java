@@ -29,6 +29,7 @@ final class LivePart {
 
     final Context context;
     final PartStore store;
+    final Budget.Account account;
     final Repeats repeats;
     final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
     long waitingBytes;
@@ -41,12 +42,13 @@ final class LivePart {
     private final Set<Region> resting = new LinkedHashSet<>();
     private final Chore rest;
     private long idleSteps;
-    private long storedBytes;
     private boolean removed;
 
     LivePart(Context context, PartStore store) {
         this.context = context;
         this.store = store;
+        store.sharing().count(store.ends());
+        this.account = context.budget.new Account(store.sharing());
         this.repeats = new Repeats(context, ports.values());
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
@@ -59,6 +61,9 @@ final class LivePart {
             region.schedule();
         }
         joinBuffers();
+        if (!isAlive()) {
+            account.close();
+        }
         Rings.mark(ends);
         store.prepared().forEach(share -> region(share.round().region()).voter.recover(share));
         store.pledges().forEach(pledge -> region(pledge.round().region()).voter.recover(pledge));
@@ -130,7 +135,7 @@ final class LivePart {
             return;
         }
         if (stage == Stage.DISCARDED) {
-            noteStored(-storedBytes);
+            account.close();
         }
         write(new Effect.Enter(stage));
         if (stage == Stage.RUNNING) {
@@ -151,18 +156,6 @@ final class LivePart {
         enter(Stage.DISCARDED);
         write(new Effect.Remove());
         removed = true;
-    }
-
-    void noteStored(long moreBytes) {
-        if (isAlive()) {
-            storedBytes += moreBytes;
-            context.storedBytes += moreBytes;
-        }
-    }
-
-    /** How much one buffer or client may hold: its own limit, or little once the whole shard holds too much. */
-    long allowance(long limitBytes) {
-        return context.storedBytes > context.storedBytesLimit ? Limits.MODEST_BYTES : limitBytes;
     }
 
     /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */

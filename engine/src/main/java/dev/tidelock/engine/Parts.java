@@ -146,7 +146,7 @@ final class Parts implements Admin, Links.Listener {
 
     @Override
     public void limitStoredBytes(long bytes) {
-        context.storedBytesLimit = bytes;
+        context.budget.limit(bytes);
     }
 
     @Override

@@ -58,6 +58,9 @@ final class Planner {
             } else {
                 fire(view);
             }
+            if (context.journal.isFull()) {
+                break;
+            }
         }
         return true;
     }

@@ -45,11 +45,11 @@ final class PortEnd extends OwnEnd {
         return kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
     }
 
-    /** The client's lane, which is made if need be; null if the port has all the clients it may. */
+    /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */
     @Nullable
     ClientLane laneOf(String client) {
         if (!clients.containsKey(client)) {
-            if (clients.size() >= Limits.CLIENTS_PER_PORT) {
+            if (clients.size() >= Limits.CLIENTS_PER_PORT || region.part.account.isClosed(Budget.Kind.CLIENTS)) {
                 return null;
             }
             region.part.write(new Effect.AddClient(store.index(), nextLane, client, 0));

@@ -43,7 +43,11 @@ final class PortSession implements Session {
     void open(PortEnd port, String client, boolean resume) {
         ClientLane opened = port.laneOf(client);
         if (opened == null) {
-            fail(Problem.TOO_MANY, "the port has " + Limits.CLIENTS_PER_PORT + " clients already");
+            fail(
+                    Problem.TOO_MANY,
+                    port.lanes().size() >= Limits.CLIENTS_PER_PORT
+                            ? "the port has " + Limits.CLIENTS_PER_PORT + " clients already"
+                            : "the shard has no memory for another client; collect those that are gone");
             return;
         }
         if (resume) {

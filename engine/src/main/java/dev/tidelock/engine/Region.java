@@ -2,6 +2,7 @@ package dev.tidelock.engine;
 
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class Region {
     final LivePart part;
     final Context context;
     final int id;
+    final boolean emptiesBuffers;
     final Piece own;
     final Tree tree;
     final Subtree subtree;
@@ -35,6 +37,7 @@ final class Region {
         this.part = part;
         this.context = part.context;
         this.id = fragment.region();
+        this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.run = new Chore(context.firing::add, this::run);
         this.tree = new Tree(this, fragment);

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class Request {
     private static final long ANY_SEQ = -1;
 
+    private record Timeout(PortSession session, Timers.Timer timer) {}
+
     final long seq;
 
     /** Of a put's value; 0 for a take. */
@@ -22,6 +24,7 @@ final class Request {
     boolean expired;
 
     private List<PortSession> sessions = List.of();
+    private List<Timeout> timeouts = List.of();
 
     Request(long seq, long fingerprint) {
         this.seq = seq;
@@ -59,12 +62,26 @@ final class Request {
         }
     }
 
-    void remove(PortSession session) {
-        sessions = sessions.stream().filter(other -> other != session).toList();
+    /** The timer is cancelled when the session stops waiting, or it would keep the session and its caller alive. */
+    void keep(PortSession session, Timers.Timer timer) {
+        if (timeouts.isEmpty()) {
+            timeouts = new ArrayList<>(1);
+        }
+        timeouts.add(new Timeout(session, timer));
     }
 
-    /** Lets go of everything, since a timer may refer to the request for a long time yet. */
+    void remove(PortSession session) {
+        sessions = sessions.stream().filter(other -> other != session).toList();
+        for (int index = timeouts.size() - 1; index >= 0; index--) {
+            if (timeouts.get(index).session() == session) {
+                timeouts.remove(index).timer().cancel();
+            }
+        }
+    }
+
     void clear() {
+        timeouts.forEach(timeout -> timeout.timer().cancel());
+        timeouts = List.of();
         sessions = List.of();
         value = null;
     }

@@ -17,7 +17,7 @@ final class Timeouts {
     }
 
     void start(PortSession session, Request request, long timeoutNanos) {
-        context.timers.after(timeoutNanos, () -> expire(session, request));
+        request.keep(session, context.timers.after(timeoutNanos, () -> expire(session, request)));
     }
 
     void expire(PortSession session, Request request) {
@@ -26,7 +26,7 @@ final class Timeouts {
         } else if (request.sessions().contains(session)) {
             request.expired = true;
             lane.sweep.schedule();
-            context.timers.after(
+            Timers.Timer grace = context.timers.after(
                     GRACE_NANOS,
                     () -> giveUp(
                             session,
@@ -34,6 +34,7 @@ final class Timeouts {
                             request.seq < lane.cursor || lane.port.recalling
                                     ? "its step is in doubt"
                                     : "an earlier seq is still waiting"));
+            request.keep(session, grace);
         }
     }
 

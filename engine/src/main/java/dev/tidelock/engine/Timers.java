@@ -6,18 +6,44 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Delayed work. Requests arrive between turns, when the time is not known, so delays start at the next turn. */
 final class Timers {
-    private record Timer(long nanos, long order, Runnable work) {}
+    final class Timer {
+        private final long order = ++made;
+
+        /** The delay, and once started the time. */
+        private long nanos;
+
+        /** Null once it has run or is cancelled. */
+        private @Nullable Runnable work;
+
+        private Timer(long delayNanos, Runnable work) {
+            this.nanos = delayNanos;
+            this.work = work;
+        }
+
+        void cancel() {
+            if (work != null) {
+                work = null;
+                cancelled++;
+            }
+        }
+    }
 
     private final List<Timer> unstarted = new ArrayList<>();
-    private final PriorityQueue<Timer> started =
-            new PriorityQueue<>(Comparator.comparingLong(Timer::nanos).thenComparingLong(Timer::order));
-    private long order;
+    private final PriorityQueue<Timer> started = new PriorityQueue<>(
+            Comparator.<Timer>comparingLong(timer -> timer.nanos).thenComparingLong(timer -> timer.order));
+    private long made;
 
-    void after(long delayNanos, Runnable work) {
-        unstarted.add(new Timer(delayNanos, order++, work));
+    /** Timers that are cancelled and still queued. Taking them out one by one would need a search for each. */
+    private int cancelled;
+
+    Timer after(long delayNanos, Runnable work) {
+        Timer timer = new Timer(delayNanos, work);
+        unstarted.add(timer);
+        return timer;
     }
 
     /** A queue for a {@link Chore} that is to run after a fixed delay. */
@@ -26,13 +52,27 @@ final class Timers {
     }
 
     void start(long nowNanos) {
-        unstarted.forEach(timer -> started.add(new Timer(nowNanos + timer.nanos(), timer.order(), timer.work())));
+        for (Timer timer : unstarted) {
+            timer.nanos += nowNanos;
+            started.add(timer);
+        }
         unstarted.clear();
+        if (cancelled > started.size() / 2) {
+            started.removeIf(timer -> timer.work == null);
+            cancelled = 0;
+        }
     }
 
     void runDue(long nowNanos) {
-        while (!started.isEmpty() && started.peek().nanos() <= nowNanos) {
-            started.remove().work().run();
+        while (!started.isEmpty() && started.peek().nanos <= nowNanos) {
+            Timer timer = started.remove();
+            Runnable work = timer.work;
+            timer.work = null;
+            if (work == null) {
+                cancelled--;
+            } else {
+                work.run();
+            }
         }
     }
 
@@ -41,8 +81,6 @@ final class Timers {
     }
 
     long dueNanos(long latestNanos) {
-        return started.isEmpty()
-                ? latestNanos
-                : Math.min(latestNanos, started.peek().nanos());
+        return started.isEmpty() ? latestNanos : Math.min(latestNanos, started.peek().nanos);
     }
 }

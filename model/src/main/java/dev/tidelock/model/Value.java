@@ -11,14 +11,18 @@ public final class Value {
     /** The JSON {@code null}, which is an item like any other. An empty cell is Java's {@code null}. */
     public static final Value NULL = json("null");
 
+    /** This object, its {@link ByteString} and the header of its array. */
+    private static final int OVERHEAD_BYTES = 64;
+
     private final ByteString bytes;
     private final boolean opaque;
 
     // Asked for long after the bytes have left the processor's cache.
     private final int size;
-    // Both caches are racy but idempotent, like the hash of a String.
+    // These three are racy but idempotent, like the hash of a String.
     private long fingerprint;
     private @Nullable Object decoded;
+    private boolean shared;
 
     public Value(ByteString bytes, boolean opaque) {
         this.bytes = bytes;
@@ -42,6 +46,19 @@ public final class Value {
 
     public int size() {
         return size;
+    }
+
+    public int heapBytes() {
+        return OVERHEAD_BYTES + size;
+    }
+
+    /** Whether a store may hold this object in several places. It spares the others a look-up by identity. */
+    public boolean isShared() {
+        return shared;
+    }
+
+    public void markShared() {
+        shared = true;
     }
 
     /** A hash of the content that is never 0. It is stored, so it must not change between releases. */

@@ -22,7 +22,9 @@ import java.util.Map;
  * took an order. A record's first byte says which of the two it changes.
  */
 final class ShardMachine implements StateMachine {
-    private static final int SNAPSHOT_FORMAT = 1;
+    /** The first differs only in the engine's part, which tells the two apart itself. */
+    private static final int SNAPSHOT_FORMAT = 2;
+
     private static final byte ENGINE_RECORD = 1;
     private static final byte FENCE_RECORD = 2;
 
@@ -113,7 +115,7 @@ final class ShardMachine implements StateMachine {
     public synchronized void restore(InputStream snapshot) throws IOException {
         DataInputStream header = new DataInputStream(snapshot);
         int format = header.readInt();
-        if (format != SNAPSHOT_FORMAT) {
+        if (format < 1 || format > SNAPSHOT_FORMAT) {
             throw new UnknownFormatException("a shard's snapshot", format, SNAPSHOT_FORMAT);
         }
         fences.clear();

@@ -17,13 +17,15 @@ public final class EndStore {
     private final End end;
     private final Map<Integer, Ledger> ledgers = new LinkedHashMap<>();
     private final Items items;
+    private final Sharing sharing;
     private @Nullable Value content;
 
     /** Both ends of a whole buffer are given the same {@code items}. */
-    EndStore(int index, End end, Items items) {
+    EndStore(int index, End end, Items items, Sharing sharing) {
         this.index = index;
         this.end = end;
         this.items = items;
+        this.sharing = sharing;
     }
 
     public int index() {
@@ -84,7 +86,7 @@ public final class EndStore {
     }
 
     void add(int lane, String client, long done) {
-        checkState(ledgers.put(lane, new Ledger(index, lane, client, done)) == null, "lane %s is taken", lane);
+        checkState(ledgers.put(lane, new Ledger(index, lane, client, done, sharing)) == null, "lane %s is taken", lane);
     }
 
     void forget(int lane) {

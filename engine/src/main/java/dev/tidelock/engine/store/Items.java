@@ -7,8 +7,17 @@ import dev.tidelock.model.Value;
  * negative numbers, so that both halves of a split buffer call the first item that crosses 0.
  */
 public final class Items {
+    /** A reference, in a ring that may be half empty. */
+    private static final int PLACE_BYTES = 8;
+
     private final Ring<Value> ring = new Ring<>(0);
+    private final Sharing sharing;
     private long bytes;
+    private long heapBytes;
+
+    Items(Sharing sharing) {
+        this.sharing = sharing;
+    }
 
     public long start() {
         return ring.start();
@@ -26,6 +35,11 @@ public final class Items {
         return bytes;
     }
 
+    /** What the items take of the heap, if none is shared. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
     public Value at(long index) {
         return ring.at(index);
     }
@@ -33,17 +47,22 @@ public final class Items {
     void add(Value value) {
         ring.add(value);
         bytes += value.size();
+        heapBytes += PLACE_BYTES + value.heapBytes();
+        sharing.added(value);
     }
 
     void dropBefore(long index) {
         for (long dropped = start(); dropped < index; dropped++) {
-            bytes -= at(dropped).size();
+            Value value = at(dropped);
+            bytes -= value.size();
+            heapBytes -= PLACE_BYTES + value.heapBytes();
+            sharing.dropped(value);
         }
         ring.dropBefore(index);
     }
 
     void restart(long index) {
+        dropBefore(end());
         ring.restart(index);
-        bytes = 0;
     }
 }

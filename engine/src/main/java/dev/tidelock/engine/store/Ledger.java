@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.model.Value;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     private static final int PAGE_OUTCOMES = 16;
+
+    /** An outcome's share of its page. */
+    private static final int OUTCOME_BYTES = 24;
+
+    /** A refusal's {@link Effect.Use} and its reason, without the characters. */
+    private static final int REFUSAL_BYTES = 80;
 
     private static final class Page {
         /** Each outcome's step, and then its fingerprint. */
@@ -22,17 +29,22 @@ public final class Ledger {
 
         /** Spares a page that is forgotten whole a look at each of its values. */
         int keptBytes;
+
+        int heapBytes;
     }
 
     private final int end;
     private final int lane;
     private final String client;
     private final Ring<Page> pages;
+    private final Sharing sharing;
     private long done;
     private long nextSeq;
     private long keptBytes;
+    private long heapBytes;
 
-    Ledger(int end, int lane, String client, long done) {
+    Ledger(int end, int lane, String client, long done, Sharing sharing) {
+        this.sharing = sharing;
         this.end = end;
         this.lane = lane;
         this.client = client;
@@ -73,6 +85,19 @@ public final class Ledger {
         return keptBytes;
     }
 
+    /** What the kept outcomes take of the heap, if no value is shared. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    void forEachValue(Consumer<Value> action) {
+        for (long seq = done + 1; seq < nextSeq; seq++) {
+            if (pageOf(seq).contents[placeOf(seq)] instanceof Value value) {
+                action.accept(value);
+            }
+        }
+    }
+
     long keptItems() {
         long items = 0;
         for (long seq = done + 1; seq < nextSeq; seq++) {
@@ -90,19 +115,26 @@ public final class Ledger {
         page.numbers[2 * place] = outcome.step();
         page.numbers[2 * place + 1] = outcome.fingerprint();
         page.contents[place] = outcome.refusal() == null ? outcome.value() : outcome;
-        count(page, bytes(page.contents[place]));
+        count(page, bytes(page.contents[place]), heapBytes(page.contents[place]));
+        if (page.contents[place] instanceof Value value) {
+            sharing.added(value);
+        }
     }
 
     void forgetThrough(long lastSeq) {
         checkState(lastSeq < nextSeq, "done %s passes the unsettled operation %s", lastSeq, nextSeq);
+        sharing.interrupt();
         while (done < lastSeq) {
             Page page = pageOf(done + 1);
             int place = placeOf(done + 1);
-            if (done + PAGE_OUTCOMES - place <= lastSeq) {
-                count(page, -page.keptBytes);
+            if (done + PAGE_OUTCOMES - place <= lastSeq && sharing.savedBytes() == 0) {
+                count(page, -page.keptBytes, -page.heapBytes);
                 done += PAGE_OUTCOMES - place;
             } else {
-                count(page, -bytes(page.contents[place]));
+                count(page, -bytes(page.contents[place]), -heapBytes(page.contents[place]));
+                if (page.contents[place] instanceof Value value) {
+                    sharing.dropped(value);
+                }
                 page.contents[place] = null;
                 done++;
             }
@@ -115,7 +147,9 @@ public final class Ledger {
         }
     }
 
-    private void count(Page page, int moreBytes) {
+    private void count(Page page, int moreBytes, int moreHeapBytes) {
+        page.heapBytes += moreHeapBytes;
+        heapBytes += moreHeapBytes;
         page.keptBytes += moreBytes;
         keptBytes += moreBytes;
     }
@@ -126,6 +160,13 @@ public final class Ledger {
 
     private static int placeOf(long seq) {
         return (int) (seq % PAGE_OUTCOMES);
+    }
+
+    private static int heapBytes(@Nullable Object content) {
+        if (content instanceof Effect.Use use && use.refusal() != null) {
+            return REFUSAL_BYTES + use.refusal().length() + heapBytes(use.value());
+        }
+        return OUTCOME_BYTES + (content instanceof Value value ? value.heapBytes() : 0);
     }
 
     private static int bytes(@Nullable Object content) {

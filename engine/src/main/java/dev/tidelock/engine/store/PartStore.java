@@ -29,6 +29,7 @@ public final class PartStore {
     private final Map<Integer, Effect.Pledge> pledges = new LinkedHashMap<>();
     private final Map<Decider, RoundId> marks = new LinkedHashMap<>();
     private final List<Effect.Orphan> orphans = new ArrayList<>();
+    private final Sharing sharing = new Sharing();
     private Stage stage = Stage.RUNNING;
 
     private record Decider(int region, int shard) {
@@ -43,8 +44,9 @@ public final class PartStore {
         for (Fragment fragment : part().fragments()) {
             for (End end : fragment.ends()) {
                 boolean buffer = end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP;
-                Items items = buffer ? buffers.computeIfAbsent(end.name(), name -> new Items()) : new Items();
-                ends.add(new EndStore(ends.size(), end, items));
+                Items items =
+                        buffer ? buffers.computeIfAbsent(end.name(), name -> new Items(sharing)) : new Items(sharing);
+                ends.add(new EndStore(ends.size(), end, items, sharing));
             }
         }
     }
@@ -55,6 +57,10 @@ public final class PartStore {
 
     public Stage stage() {
         return stage;
+    }
+
+    public Sharing sharing() {
+        return sharing;
     }
 
     public List<EndStore> ends() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
@@ -13,20 +14,27 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link RecordWriter} wrote. */
 public final class RecordReader {
     private static final int AS_WRITTEN = -1;
 
+    /** The collector gives a large array whole regions of the heap, which can double its cost. */
+    private static final int PIECE_BYTES = 120 << 10;
+
     private final CodedInputStream in;
     private final int end;
-    private final List<Value> values = new ArrayList<>();
+    private final List<Value> values;
+    private final UnaryOperator<Value> replace;
     private long lastStep;
 
-    private RecordReader(ByteString record, int end) {
+    private RecordReader(ByteString record, int end, List<Value> values, UnaryOperator<Value> replace) {
         this.in = record.newCodedInput();
         this.end = end;
+        this.values = values;
+        this.replace = replace;
     }
 
     public static void read(ByteString record, Consumer<Effect> out) {
@@ -35,8 +43,21 @@ public final class RecordReader {
 
     /** Reads the description of one end as if it had been written for {@code end}. */
     public static void readInto(int end, ByteString record, Consumer<Effect> out) {
+        new RecordReader(record, end, new ArrayList<>(), UnaryOperator.identity()).read(out);
+    }
+
+    /** Reads a record of {@linkplain RecordWriter#forSeries a series}, and adds to the values of those before it. */
+    static void readNext(ByteString record, List<Value> values, Consumer<Effect> out) {
+        new RecordReader(record, AS_WRITTEN, values, UnaryOperator.identity()).read(out);
+    }
+
+    static void readReplacing(ByteString record, UnaryOperator<Value> replace, Consumer<Effect> out) {
+        new RecordReader(record, AS_WRITTEN, new ArrayList<>(), replace).read(out);
+    }
+
+    private void read(Consumer<Effect> out) {
         try {
-            new RecordReader(record, end).readAll(out);
+            readAll(out);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -111,12 +132,24 @@ public final class RecordReader {
             return null;
         }
         if (form >= Format.FIRST_EARLIER_VALUE) {
-            return values.get(form - Format.FIRST_EARLIER_VALUE);
+            Value earlier = values.get(form - Format.FIRST_EARLIER_VALUE);
+            earlier.markShared();
+            return earlier;
         }
-        // The bytes are copied, or one item in a buffer would keep its whole record alive.
-        Value value = new Value(in.readBytes(), form == Format.NEW_OPAQUE);
+        Value value = replace.apply(new Value(valueBytes(), form == Format.NEW_OPAQUE));
         values.add(value);
         return value;
+    }
+
+    /** The bytes are copied, or one item in a buffer would keep its whole record alive. */
+    private ByteString valueBytes() throws IOException {
+        int left = in.readRawVarint32();
+        ByteString bytes = ByteString.EMPTY;
+        do {
+            bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(in.readRawBytes(Math.min(left, PIECE_BYTES))));
+            left -= PIECE_BYTES;
+        } while (left > 0);
+        return bytes;
     }
 
     private RoundId round() throws IOException {

@@ -16,9 +16,18 @@ public final class RecordWriter {
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     private IdentityHashMap<Value, Integer> values = new IdentityHashMap<>();
+    private int valuesWritten;
+    private boolean series;
     private int version = Format.FIRST_VERSION;
     private long lastStep;
     private boolean empty = true;
+
+    /** A writer whose records refer to the {@linkplain Value#isShared shared} values of those before them. */
+    static RecordWriter forSeries() {
+        RecordWriter writer = new RecordWriter();
+        writer.series = true;
+        return writer;
+    }
 
     public boolean isEmpty() {
         return empty;
@@ -59,7 +68,8 @@ public final class RecordWriter {
             record[0] = (byte) CodedOutputStream.encodeZigZag32(version);
         }
         bytes.reset();
-        if (!values.isEmpty()) {
+        if (!series && !values.isEmpty()) {
+            valuesWritten = 0;
             values = new IdentityHashMap<>(values.size());
         }
         lastStep = 0;
@@ -173,10 +183,11 @@ public final class RecordWriter {
             number(Format.NO_VALUE);
             return;
         }
-        Integer earlier = values.putIfAbsent(value, values.size());
+        Integer earlier = series && !value.isShared() ? null : values.putIfAbsent(value, valuesWritten);
         if (earlier != null) {
             number(Format.FIRST_EARLIER_VALUE + (long) earlier);
         } else {
+            valuesWritten++;
             number(value.opaque() ? Format.NEW_OPAQUE : Format.NEW_JSON);
             out.writeBytesNoTag(value.bytes());
         }

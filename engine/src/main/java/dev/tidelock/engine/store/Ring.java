@@ -49,7 +49,7 @@ public final class Ring<T> {
     public void set(long index, @Nullable T element) {
         checkArgument(index >= start, "index %s is before %s", index, start);
         if (index - start >= slots.length) {
-            grow(Math.toIntExact(index - start));
+            resize(Math.toIntExact(index - start));
         }
         slots[slot(index)] = element;
         end = Math.max(end, index + 1);
@@ -61,8 +61,8 @@ public final class Ring<T> {
         }
         start = Math.max(start, index);
         end = Math.max(end, start);
-        if (start == end && slots.length > WORTH_SHRINKING) {
-            slots = new Object[SMALLEST];
+        if (slots.length > WORTH_SHRINKING && size() < slots.length / 16) {
+            resize(Math.max(SMALLEST - 1, size()));
         }
     }
 
@@ -83,11 +83,11 @@ public final class Ring<T> {
         return (int) index & (slots.length - 1);
     }
 
-    private void grow(int offset) {
-        @Nullable Object[] grown = new Object[Integer.highestOneBit(offset) << 1];
+    private void resize(int offset) {
+        @Nullable Object[] resized = new Object[Integer.highestOneBit(offset) << 1];
         for (long index = start; index < end; index++) {
-            grown[(int) index & (grown.length - 1)] = slots[slot(index)];
+            resized[(int) index & (resized.length - 1)] = slots[slot(index)];
         }
-        slots = grown;
+        slots = resized;
     }
 }

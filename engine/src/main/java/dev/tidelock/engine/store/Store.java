@@ -2,24 +2,17 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of a shard. Leaders, followers and recovery all change it through {@link #apply}. */
 public final class Store {
-    private static final int SNAPSHOT_RECORD_BYTES = 1 << 20;
-
     private final int shard;
     private final Map<Long, PartStore> parts = new LinkedHashMap<>();
     private @Nullable PartStore selected;
@@ -53,7 +46,10 @@ public final class Store {
 
     public void apply(Effect effect) {
         switch (effect) {
-            case Effect.Select select -> selected = part(select.deployment());
+            case Effect.Select select -> {
+                selected = part(select.deployment());
+                selected.sharing().interrupt();
+            }
             case Effect.ReserveSteps reserve -> stepLimit = reserve.limit();
             case Effect.Install install -> {
                 installs++;
@@ -75,35 +71,15 @@ public final class Store {
         return copy;
     }
 
-    /** Writes the shard's number, then length-prefixed records, then an empty one. */
     public void writeTo(OutputStream stream) throws IOException {
-        CodedOutputStream out = CodedOutputStream.newInstance(stream);
-        out.writeUInt32NoTag(shard);
-        List<Effect> effects = new ArrayList<>();
-        describe(effects::add);
-        RecordWriter record = new RecordWriter();
-        for (Effect effect : effects) {
-            if (record.size() > SNAPSHOT_RECORD_BYTES) {
-                out.writeBytesNoTag(record.finish());
-            }
-            record.write(effect);
-        }
-        out.writeBytesNoTag(record.finish());
-        out.writeBytesNoTag(ByteString.EMPTY);
-        out.flush();
+        Snapshots.write(this, stream);
     }
 
     public static Store readFrom(InputStream stream) throws IOException {
-        CodedInputStream in = CodedInputStream.newInstance(stream);
-        Store store = new Store(in.readUInt32());
-        for (ByteString record = in.readBytes(); !record.isEmpty(); record = in.readBytes()) {
-            RecordReader.read(record, store::apply);
-            in.resetSizeCounter();
-        }
-        return store;
+        return Snapshots.read(stream);
     }
 
-    private void describe(Consumer<Effect> out) {
+    void describe(Consumer<Effect> out) {
         out.accept(new Effect.ReserveSteps(stepLimit));
         parts().forEach(part -> part.describe(out));
     }

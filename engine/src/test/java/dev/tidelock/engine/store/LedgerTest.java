@@ -13,7 +13,7 @@ class LedgerTest {
     void itKeepsWhatAMapWouldWhereverItsPagesEnd() {
         Random random = new Random(1);
         for (long done = 0; done < 40; done++) {
-            Ledger ledger = new Ledger(3, 5, "client", done);
+            Ledger ledger = new Ledger(3, 5, "client", done, new Sharing());
             TreeMap<Long, Effect.Use> expected = new TreeMap<>();
             for (int turn = 0; turn < 30; turn++) {
                 for (int left = random.nextInt(40); left > 0; left--) {

@@ -1,0 +1,203 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.store.Sharing;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The heap that one shard's buffers and clients may take, and who waits when it runs short.
+ *
+ * <p>Past the limit, each holder still has a modest allowance, so that one hoarder does not stop the rest. Very many
+ * holders would fill any heap so. The allowance therefore halves with each <i>notch</i> that such holdings take past
+ * the limit, until even an empty holder gets nothing. Each {@link Kind} is judged by its own holdings, so full buffers
+ * never close the takes that would empty them.
+ */
+final class Budget {
+    private static final int NOTCHES_IN_LIMIT = 32;
+    private static final int NOTCHES_BEFORE_HALVING = 8;
+    private static final int NOTCHES_UNTIL_CLOSED = 16;
+
+    /** A connector whose holdings take more than so many notches feels the shortage that much sooner. */
+    private static final int NOTCHES_OF_A_HOARDER = 4;
+
+    /** Room comes an item at a time, and is offered to all who wait once in this time. */
+    private static final long WAKE_MILLIS = 5;
+
+    enum Kind {
+        ITEMS(Limits.MODEST_BYTES),
+        KEPT_TAKES(Limits.MODEST_BYTES),
+
+        /** Lanes, and outcomes of puts. The whole allowance covers {@link Limits#OPERATIONS_PER_CLIENT} of those. */
+        CLIENTS(2 * Limits.MODEST_BYTES);
+
+        final long allowance;
+
+        Kind(long allowance) {
+            this.allowance = allowance;
+        }
+    }
+
+    private final Set<Account> accounts = new LinkedHashSet<>();
+    private final Set<Holder> heldBack = new LinkedHashSet<>();
+    private final Chore wake;
+    private final Chore reviewAll;
+
+    /** For each kind, what its holders have, up to the size of one value each. */
+    private final long[] modestBytes = new long[Kind.values().length];
+
+    private long bytes;
+    private long limitBytes = Long.MAX_VALUE;
+    private long notchBytes = Long.MAX_VALUE;
+
+    Budget(Context context) {
+        wake = new Chore(
+                context.timers.afterMillis(WAKE_MILLIS),
+                () -> List.copyOf(heldBack).forEach(Holder::review));
+        reviewAll = new Chore(
+                context.sweeping::add, () -> accounts.forEach(account -> account.holders.forEach(Holder::review)));
+    }
+
+    void limit(long newLimitBytes) {
+        limitBytes = newLimitBytes;
+        notchBytes = Math.max(Limits.MODEST_BYTES, limitBytes / NOTCHES_IN_LIMIT);
+        reviewAll.run();
+    }
+
+    private long notches(Kind kind) {
+        return bytes <= limitBytes ? 0 : Math.min(bytes - limitBytes, modestBytes[kind.ordinal()]) / notchBytes;
+    }
+
+    private void noteFreed() {
+        if (!heldBack.isEmpty()) {
+            wake.schedule();
+        }
+    }
+
+    /** One part's share. */
+    final class Account {
+        private final Sharing sharing;
+        private final Set<Holder> holders = new LinkedHashSet<>();
+        private final long[] ownModestBytes = new long[Kind.values().length];
+        private long ownBytes;
+        private long savedBytes;
+        private boolean open = true;
+
+        Account(Sharing sharing) {
+            this.sharing = sharing;
+            accounts.add(this);
+        }
+
+        /** Counts what cannot be held back. */
+        void add(Kind kind, long moreBytes) {
+            add(kind, moreBytes, moreBytes);
+        }
+
+        boolean isClosed(Kind kind) {
+            return shortage(kind) >= NOTCHES_UNTIL_CLOSED;
+        }
+
+        /** The part has dropped its items, and takes no more. */
+        void close() {
+            for (Kind kind : Kind.values()) {
+                add(kind, -ownBytes, -ownModestBytes[kind.ordinal()]);
+            }
+            open = false;
+            accounts.remove(this);
+            heldBack.removeAll(holders);
+        }
+
+        private void add(Kind kind, long moreBytes, long moreModestBytes) {
+            if (!open) {
+                return;
+            }
+            long change = moreBytes - (sharing.savedBytes() - savedBytes);
+            savedBytes = sharing.savedBytes();
+            ownBytes += change;
+            bytes += change;
+            ownModestBytes[kind.ordinal()] += moreModestBytes;
+            modestBytes[kind.ordinal()] += moreModestBytes;
+            if (moreBytes < 0) {
+                noteFreed();
+            } else if (change > 0 && notches(kind) >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER) {
+                // A holder notices a shortage with its next item, but from here on that is one item too many.
+                reviewAll.schedule();
+            }
+        }
+
+        private long shortage(Kind kind) {
+            boolean hoards = ownModestBytes[kind.ordinal()] / NOTCHES_OF_A_HOARDER > notchBytes;
+            return notches(kind) + (hoards ? NOTCHES_OF_A_HOARDER : 0);
+        }
+    }
+
+    /** A buffer, or a client's kept outcomes. */
+    abstract static class Holder {
+        private final Budget budget;
+        private final Account account;
+        private final Kind kind;
+        private long heapBytes;
+        private boolean overLimit;
+
+        Holder(LivePart part, Kind kind) {
+            this.budget = part.context.budget;
+            this.account = part.account;
+            this.kind = kind;
+            account.holders.add(this);
+        }
+
+        abstract boolean isOverOwnLimit();
+
+        /** Whether others could never get rid of what they hold if this holder took nothing even when empty. */
+        abstract boolean makesRoom();
+
+        /** {@link #isOverLimit} has changed, although the holder's contents have not. */
+        abstract void reviewed();
+
+        final boolean isOverLimit() {
+            return overLimit;
+        }
+
+        /** Returns whether {@link #isOverLimit} has changed. */
+        final boolean weigh(long newHeapBytes) {
+            account.add(
+                    kind,
+                    newHeapBytes - heapBytes,
+                    Math.min(newHeapBytes, Limits.VALUE_BYTES) - Math.min(heapBytes, Limits.VALUE_BYTES));
+            heapBytes = newHeapBytes;
+            return judge();
+        }
+
+        /** The holder is gone, and must be empty. */
+        void close() {
+            account.holders.remove(this);
+            budget.heldBack.remove(this);
+        }
+
+        private void review() {
+            if (judge()) {
+                reviewed();
+            }
+        }
+
+        private boolean judge() {
+            boolean over = isOverOwnLimit() || (budget.bytes > budget.limitBytes && isOverAllowance());
+            if (over == overLimit) {
+                return false;
+            }
+            overLimit = over;
+            if (over && account.open) {
+                budget.heldBack.add(this);
+            } else {
+                budget.heldBack.remove(this);
+            }
+            return true;
+        }
+
+        private boolean isOverAllowance() {
+            long shortage = Math.min(account.shortage(kind), NOTCHES_UNTIL_CLOSED);
+            return (shortage == NOTCHES_UNTIL_CLOSED && !makesRoom())
+                    || heapBytes > kind.allowance >> Math.max(0, shortage - NOTCHES_BEFORE_HALVING);
+        }
+    }
+}

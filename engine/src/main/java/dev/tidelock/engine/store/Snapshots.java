@@ -1,0 +1,88 @@
+package dev.tidelock.engine.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A store as a stream: the shard's number, an empty record, then length-prefixed records up to another empty one. Its
+ * values are numbered through all the records, so one that many ends hold is written once.
+ *
+ * <p>The first layout lacks the leading empty record, and numbers each record's values afresh.
+ */
+final class Snapshots {
+    private static final int RECORD_BYTES = 1 << 20;
+
+    /** In the first layout, equal values are made one again: all from this size on, and so many smaller ones. */
+    private static final int WORTH_MERGING_BYTES = 256;
+
+    private static final int SMALL_VALUES_MERGED = 1 << 18;
+
+    private Snapshots() {}
+
+    static void write(Store store, OutputStream stream) throws IOException {
+        CodedOutputStream out = CodedOutputStream.newInstance(stream);
+        out.writeUInt32NoTag(store.shard());
+        out.writeBytesNoTag(ByteString.EMPTY);
+        RecordWriter record = RecordWriter.forSeries();
+        try {
+            store.describe(effect -> {
+                if (record.size() > RECORD_BYTES) {
+                    write(record.finish(), out);
+                }
+                record.write(effect);
+            });
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        out.writeBytesNoTag(record.finish());
+        out.writeBytesNoTag(ByteString.EMPTY);
+        out.flush();
+    }
+
+    static Store read(InputStream stream) throws IOException {
+        CodedInputStream in = CodedInputStream.newInstance(stream);
+        Store store = new Store(in.readUInt32());
+        ByteString first = in.readBytes();
+        List<Value> values = new ArrayList<>();
+        Map<Value, Value> known = new HashMap<>();
+        for (ByteString record = first.isEmpty() ? in.readBytes() : first; !record.isEmpty(); record = in.readBytes()) {
+            if (first.isEmpty()) {
+                RecordReader.readNext(record, values, store::apply);
+            } else {
+                RecordReader.readReplacing(record, value -> merge(value, known), store::apply);
+            }
+            in.resetSizeCounter();
+        }
+        return store;
+    }
+
+    private static Value merge(Value value, Map<Value, Value> known) {
+        Value equal = known.get(value);
+        if (equal != null) {
+            equal.markShared();
+            return equal;
+        }
+        if (value.size() >= WORTH_MERGING_BYTES || known.size() < SMALL_VALUES_MERGED) {
+            known.put(value, value);
+        }
+        return value;
+    }
+
+    private static void write(ByteString record, CodedOutputStream out) {
+        try {
+            out.writeBytesNoTag(record);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
