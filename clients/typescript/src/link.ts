@@ -67,7 +67,7 @@ export class Link {
 
   constructor(servers: Servers, open: Open, listener: Listener) {
     this.#servers = servers;
-    this.#open = open;
+    this.#open = { ...open, reconnects: true };
     this.#listener = listener;
   }
 

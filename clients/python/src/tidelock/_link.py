@@ -106,6 +106,7 @@ class Link:
     def __init__(self, servers: Servers, opening: wire.Open, listener: Listener) -> None:
         self._servers = servers
         self._opening = opening
+        self._opening.reconnects = True
         self._listener = listener
         self._streams: dict[str, _Stream] = {}
         self._current: _Stream | None = None

@@ -77,7 +77,7 @@ final class Link {
 
     Link(Servers servers, Open open, Listener listener) {
         this.servers = servers;
-        this.open = open;
+        this.open = open.toBuilder().setReconnects(true).build();
         this.listener = listener;
     }
 

@@ -82,7 +82,7 @@ public final class TidelockServer implements AutoCloseable {
             listeners.register(admin::close);
             var metrics = new Metrics(member::readings, () -> member.health().ready());
             var ports = new Ports(member, metrics);
-            var forwarder = new Forwarder(ports, member, network.threads());
+            var forwarder = new Forwarder(ports, member, network);
             var routes = new Routes(config.advertisedHost(), gatekeeper, forwarder, admin, metrics, member::health);
             listeners.register(listen(
                     config.listen(),
@@ -90,6 +90,7 @@ public final class TidelockServer implements AutoCloseable {
             listeners.register(listen(
                     config.http(),
                     () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));
+            listeners.register(network.liveness()::stop);
             Server self = member.self();
             member.onWarmUp(() -> new Drill(self, network, admin).run());
             LOG.info(

@@ -3,11 +3,13 @@ package dev.tidelock.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Problem;
+import dev.tidelock.model.Operation;
 import dev.tidelock.server.Http.Answer;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +44,7 @@ class ForwardingTest {
         CompletableFuture<Answer> answer = putAtLeader();
         entry.follow(successor);
         completeAtSuccessor(answer);
-        assertThat(leader.shard.next()).isEqualTo("close");
+        expectOnlyDetach(leader);
     }
 
     @Test
@@ -56,12 +58,12 @@ class ForwardingTest {
     }
 
     @Test
-    void aSilentLeaderMeansUnknownAndTheRequestIsWithdrawn() throws Exception {
+    void aSilentLeaderMeansUnknownAndTheRequestIsLeftToItsTimeout() throws Exception {
         Answer answer = http.post("put", PUT.replace("}", ", 'timeoutMs': 50}"));
         assertThat(answer.status()).isEqualTo(503);
         assertThat(answer.field("outcome")).isEqualTo("unknown");
         expectPut(leader);
-        assertThat(leader.shard.next()).isEqualTo("close");
+        expectOnlyDetach(leader);
     }
 
     @Test
@@ -69,7 +71,45 @@ class ForwardingTest {
         try (var _ = http.write(Http.rawPost("put", PUT))) {
             expectPut(leader);
         }
-        assertThat(leader.shard.next()).isEqualTo("close");
+        assertThat(leader.shard.next()).isEqualTo("detach");
+        expectWithdrawal(leader);
+    }
+
+    @Test
+    void aWithdrawalFollowsTheLeadUntilItIsSaved() throws Exception {
+        try (var _ = http.write(Http.rawPost("put", PUT))) {
+            expectPut(leader);
+            entry.follow(null);
+            leader.follow(null);
+            entry.doubted.join();
+        }
+        // Time for the close to be noticed while there is no leader.
+        Thread.sleep(300);
+        entry.follow(successor);
+        expectWithdrawal(successor);
+
+        StubMember third = StubMember.start("third");
+        try {
+            entry.follow(third);
+            expectWithdrawal(third);
+            assertThat(third.shard.ticket).isPositive().isEqualTo(leader.shard.ticket);
+            third.shard.answer(caller -> {
+                caller.opened(Operation.PUT, 1, 0);
+                caller.rejected(1, Problem.CONFLICT, "not settled");
+            });
+            expectOnlyDetach(third);
+        } finally {
+            third.stopServer();
+        }
+    }
+
+    @Test
+    void aForwarderThatStopsWithdrawsNothing() throws Exception {
+        try (var _ = http.write(Http.rawPost("put", PUT))) {
+            expectPut(leader);
+            entry.stopServer();
+            expectOnlyDetach(leader);
+        }
     }
 
     @Test
@@ -103,6 +143,16 @@ class ForwardingTest {
         expectPut(successor);
         successor.shard.answer(caller -> caller.completed(1, 0xf00d, false, null));
         assertThat(answer.join()).isEqualTo(new Answer(200, "{\"outcome\":\"completed\",\"step\":\"f00d\"}"));
+    }
+
+    private static void expectWithdrawal(StubMember member) throws InterruptedException {
+        assertThat(List.of(member.shard.next(), member.shard.next(), member.shard.next()))
+                .containsExactly("open orders/in c", "withdraw 1", "recall 1");
+    }
+
+    private static void expectOnlyDetach(StubMember member) throws InterruptedException {
+        assertThat(member.shard.next()).isEqualTo("detach");
+        assertThat(member.shard.heard.poll(300, TimeUnit.MILLISECONDS)).isNull();
     }
 
     private static void expectPut(StubMember member) throws InterruptedException {

@@ -209,12 +209,6 @@ class PortStreamTest {
     }
 
     @Test
-    void aClosedStreamWithdrawsItsOperations() throws Exception {
-        open("orders/out").close();
-        assertThat(shard.next()).isEqualTo("close");
-    }
-
-    @Test
     void aFullShardHoldsTheClientBackAndStillShowsLife() throws Exception {
         try (RawStream stream = open("orders/in")) {
             shard.fill();
@@ -289,7 +283,7 @@ class PortStreamTest {
         try (RawStream stream = open("orders/out")) {
             stream.send(request);
             assertThat(stream.next().getError().getCode()).isEqualTo(code);
-            assertThat(shard.next()).isEqualTo("close");
+            assertThat(shard.next()).isEqualTo("detach");
         }
     }
 

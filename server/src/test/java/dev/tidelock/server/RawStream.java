@@ -25,11 +25,15 @@ final class RawStream implements AutoCloseable {
     private final BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
 
     RawStream(String address, String port, String client) {
+        this(address, Open.newBuilder().setPort(port).setClient(client), CallOptions.DEFAULT);
+    }
+
+    RawStream(String address, Open.Builder open, CallOptions options) {
         channel = NettyChannelBuilder.forTarget("dns:///" + address)
                 .usePlaintext()
                 .flowControlWindow(1 << 20)
                 .build();
-        call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
+        call = channel.newCall(PortsGrpc.getSessionMethod(), options);
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
@@ -38,7 +42,7 @@ final class RawStream implements AutoCloseable {
                     }
                 },
                 new Metadata());
-        send(Request.newBuilder().setOpen(Open.newBuilder().setPort(port).setClient(client)));
+        send(Request.newBuilder().setOpen(open));
     }
 
     static Request.Builder puts(long firstSeq, String... values) {
@@ -56,6 +60,14 @@ final class RawStream implements AutoCloseable {
 
     void send(Request.Builder request) {
         call.sendMessage(request.build());
+    }
+
+    void halfClose() {
+        call.halfClose();
+    }
+
+    void cancel() {
+        call.cancel("the test cancels", null);
     }
 
     boolean isWritable() {

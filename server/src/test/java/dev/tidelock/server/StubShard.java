@@ -24,6 +24,8 @@ import java.util.function.Consumer;
 final class StubShard implements Leadership, Engine {
     final CompletableFuture<Server> successor = new CompletableFuture<>();
     final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+    /** The last that a session identified itself with. */
+    volatile long ticket;
 
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -138,7 +140,9 @@ final class StubShard implements Leadership, Engine {
         heard.add("open " + connector + "/" + port + " " + client);
         return new Session() {
             @Override
-            public void identify(long ticket) {}
+            public void identify(long asker) {
+                ticket = asker;
+            }
 
             @Override
             public void withdraw(long seq) {

@@ -1,5 +1,6 @@
 package dev.tidelock.server.api;
 
+import com.google.common.collect.ImmutableList;
 import dev.tidelock.replication.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -10,6 +11,21 @@ import java.util.concurrent.TimeUnit;
 /** The threads that serve clients, shared by gRPC and HTTP. */
 public final class Network implements AutoCloseable {
     private final EventLoopGroup threads = Sockets.newThreads(new DefaultThreadFactory("tidelock-api"));
+    private final ImmutableList<EventExecutor> each = ImmutableList.copyOf(threads);
+    private final Liveness liveness = new Liveness(System::nanoTime);
+
+    public Network() {
+        var _ = threads.scheduleWithFixedDelay(liveness::pulse, 0, Liveness.PULSE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public Liveness liveness() {
+        return liveness;
+    }
+
+    /** Always the same thread for the same key. */
+    public EventExecutor threadFor(long key) {
+        return each.get(Math.floorMod(key, each.size()));
+    }
 
     public EventLoopGroup threads() {
         return threads;

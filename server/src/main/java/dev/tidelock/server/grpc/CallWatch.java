@@ -10,14 +10,31 @@ import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Knows whether one call may be holding network buffers. Its connection's thread updates it, and any may ask. */
+/**
+ * Knows whether one call may be holding network buffers, and who ended it. Its connection's thread updates it, and any
+ * may ask.
+ */
 final class CallWatch extends ServerStreamTracer {
     private static final Context.Key<CallWatch> KEY = Context.key("watch");
+
+    /** gRPC reports a close by the peer and its own, after a keepalive or at shutdown, with the same code. */
+    private static final String CLOSED_BY_PEER = "connection terminated";
+
+    enum Ending {
+        /** The client cancelled the call, or its deadline passed. */
+        CANCELLED,
+        /** The client's end of the connection was closed. */
+        DISCONNECTED,
+        /** This server ended the call, or it has not ended. */
+        OTHERWISE
+    }
 
     private final Set<CallWatch> running;
     private @Nullable ServerCall<?, ?> call;
     private Context.@Nullable CancellableContext context;
     private long requestsWanted;
+    private volatile boolean shed;
+    private volatile Ending ending = Ending.OTHERWISE;
     private volatile boolean awaitsNextRequest;
     private volatile long progressAtNanos = System.nanoTime();
 
@@ -64,8 +81,13 @@ final class CallWatch extends ServerStreamTracer {
         return progressAtNanos;
     }
 
+    Ending ending() {
+        return ending;
+    }
+
     /** A close would queue behind the unread responses. gRPC resets a stream only for a context that has timed out. */
     void cancel() {
+        shed = true;
         running.remove(this);
         Objects.requireNonNull(context).cancel(new TimeoutException("stalled while the server's buffers were full"));
     }
@@ -90,5 +112,13 @@ final class CallWatch extends ServerStreamTracer {
     @Override
     public void streamClosed(Status status) {
         running.remove(this);
+        ending = switch (status.getCode()) {
+            case CANCELLED, DEADLINE_EXCEEDED -> shed ? Ending.OTHERWISE : Ending.CANCELLED;
+            case UNAVAILABLE ->
+                String.valueOf(status.getDescription()).startsWith(CLOSED_BY_PEER)
+                        ? Ending.DISCONNECTED
+                        : Ending.OTHERWISE;
+            default -> Ending.OTHERWISE;
+        };
     }
 }

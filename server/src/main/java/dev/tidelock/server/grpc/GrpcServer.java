@@ -33,7 +33,7 @@ public final class GrpcServer implements Closeable {
     // A fixed window bounds what a paused stream holds, and saves the pings by which gRPC would tune it.
     private static final int WINDOW_BYTES = 2 << 20;
     private static final int STREAMS_PER_CONNECTION = 16_384;
-    // Finds a client that has vanished without closing, so that its takes stop waiting.
+    // Finds a client that has vanished without closing, so that its leases can run out.
     private static final long KEEPALIVE_SECONDS = 10;
 
     // They would print a stack trace for each client that speaks the wrong protocol, and for each stream that is reset
@@ -70,8 +70,8 @@ public final class GrpcServer implements Closeable {
                         session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
                                 .build(),
                         (call, headers) -> {
-                            var stream = new PortStream(
-                                    call, ports, metrics, new WaitingPuts(budget), buffers, network.current());
+                            var stream =
+                                    new PortStream(call, ports, metrics, new WaitingPuts(budget), buffers, network);
                             stream.start(() -> gatekeeper.admit(headers.get(AUTHORIZATION)));
                             return stream;
                         })

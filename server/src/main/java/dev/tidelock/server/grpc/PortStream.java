@@ -6,6 +6,8 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Liveness;
+import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Batch;
 import dev.tidelock.server.ports.PortClient;
@@ -41,6 +43,8 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final WaitingPuts waitingPuts;
     private final CallBuffers buffers;
     private final EventExecutor thread;
+    private final Liveness liveness;
+    private final CallWatch watch = CallWatch.current();
     // Responses refer to values that the shard keeps anyway, so they cost little until they are encoded.
     private final ArrayDeque<Response> unsent = new ArrayDeque<>(2);
 
@@ -49,6 +53,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private @Nullable ShardSession session;
     private @Nullable Future<?> heartbeat;
     private long strideBytes;
+    private boolean reconnects;
     private boolean awaitingReader;
     private boolean awaitingMemory;
     private boolean awaitingBuffers;
@@ -61,13 +66,14 @@ final class PortStream extends ServerCall.Listener<Request> {
             Metrics metrics,
             WaitingPuts waitingPuts,
             CallBuffers buffers,
-            EventExecutor thread) {
+            Network network) {
         this.call = call;
         this.ports = ports;
         this.metrics = metrics;
         this.waitingPuts = waitingPuts;
         this.buffers = buffers;
-        this.thread = thread;
+        thread = network.current();
+        liveness = network.liveness();
     }
 
     void start(Supplier<Pass> admission) {
@@ -111,6 +117,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void open(PortClient admitted, Request request) {
         client = admitted;
+        reconnects = request.getOpen().getReconnects();
         var first = new Batch(request, admitted);
         startHeartbeat();
         var _ = ports.locate(admitted)
@@ -226,7 +233,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             metrics.redirected();
         }
         if (response.hasRedirect() || response.hasError()) {
-            withdraw();
+            endSession(false);
         }
         onReady();
     }
@@ -268,7 +275,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onHalfClose() {
-        withdraw();
+        endSession(true);
         onReady();
     }
 
@@ -281,16 +288,26 @@ final class PortStream extends ServerCall.Listener<Request> {
     public void onComplete() {
         ended = true;
         unsent.clear();
-        withdraw();
+        endSession(
+                switch (watch.ending()) {
+                    case CANCELLED -> !reconnects;
+                    case DISCONNECTED -> true;
+                    case OTHERWISE -> false;
+                });
         metrics.streamClosed();
     }
 
-    private void withdraw() {
+    private void endSession(boolean closedByClient) {
         ending = true;
         waitingPuts.releaseUpTo(Long.MAX_VALUE);
         stopHeartbeat();
-        if (session != null) {
+        if (session == null) {
+            return;
+        }
+        if (closedByClient && liveness.isLive()) {
             session.close();
+        } else {
+            session.detach();
         }
     }
 }

@@ -22,8 +22,8 @@ final class Errand {
 
     private final Forwarder forwarder;
     private final Ports ports;
-    private final PortClient client;
-    private final Batch batch;
+    private final Commission commission;
+    private final Duration timeout;
     private final long deadlineNanos;
     private final EventExecutor thread;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
@@ -32,14 +32,15 @@ final class Errand {
     private Runnable stopWatching = () -> {};
     private int attemptsEnded;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
+    private boolean everSent;
     private boolean mayHaveHappened;
     private String obstacle = "the catalog did not answer";
 
-    Errand(Forwarder forwarder, Ports ports, PortClient client, Batch batch, Duration timeout, EventExecutor thread) {
+    Errand(Forwarder forwarder, Ports ports, Commission commission, Duration timeout, EventExecutor thread) {
         this.forwarder = forwarder;
         this.ports = ports;
-        this.client = client;
-        this.batch = batch;
+        this.commission = commission;
+        this.timeout = timeout;
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
         this.thread = thread;
     }
@@ -57,8 +58,18 @@ final class Errand {
         return result;
     }
 
+    /**
+     * Takes back what an earlier try may have saved. Ending a try does not: the leader cannot tell that from this
+     * server's failure, and may not be the last one. It gets the whole timeout, as the request does at a new leader.
+     */
+    void withdraw() {
+        if (everSent && commission.hasOperation()) {
+            var _ = new Errand(forwarder, ports, commission.withdrawal(), timeout, thread).start();
+        }
+    }
+
     private void locate() {
-        var _ = ports.locate(client)
+        var _ = ports.locate(commission.client())
                 .whenCompleteAsync(
                         (route, thrown) -> {
                             if (result.isDone()) {
@@ -83,8 +94,9 @@ final class Errand {
         obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
         long remaining = remainingNanos();
         CompletableFuture<Response> sent = forwarder.ask(
-                leader, client, route, batch.withTimeout(remaining), Duration.ofNanos(remaining + GRACE_NANOS), thread);
+                leader, route, commission.withTimeout(remaining), Duration.ofNanos(remaining + GRACE_NANOS), thread);
         attempt = sent;
+        everSent = true;
         int number = attemptsEnded;
         stopWatching = ports.onSuccessor(route.shard(), leader, () -> thread.execute(() -> followSuccessor(number)));
         var _ = sent.whenCompleteAsync(

@@ -10,7 +10,7 @@ import dev.tidelock.server.api.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** A session on this server that lasts for one request. Cancelling the result withdraws the request. */
+/** A session on this server that lasts for one request. Cancelling the result detaches it. */
 final class Exchange {
     /** The result if this server does not lead the shard, in which case nothing was done. */
     static final Response NOT_HERE = Response.getDefaultInstance();
@@ -30,19 +30,20 @@ final class Exchange {
     }
 
     /** Call it on {@code thread}. The result holds all responses, merged, up to the one that answers the request. */
-    static CompletableFuture<Response> run(Ports ports, PortClient client, Route route, Batch batch, Executor thread) {
-        var exchange = new Exchange(batch.request());
-        ShardSession session = ports.open(client, route, thread, exchange::hear);
+    static CompletableFuture<Response> run(Ports ports, Route route, Commission commission, Executor thread) {
+        Request request = commission.batch().request();
+        var exchange = new Exchange(request);
+        ShardSession session = ports.open(commission.client(), route, thread, exchange::hear);
         if (session == null) {
             return CompletableFuture.completedFuture(NOT_HERE);
         }
-        var _ = exchange.result.whenCompleteAsync((_, _) -> session.close(), thread);
-        if (batch.request().getPutsCount() > 0 && session.shardIsFull()) {
+        var _ = exchange.result.whenCompleteAsync((_, _) -> session.detach(), thread);
+        if (request.getPutsCount() > 0 && session.shardIsFull()) {
             exchange.hear(Response.newBuilder()
                     .setError(Failure.TOO_MANY.error("the port's shard is overloaded; send the request again later"))
                     .build());
         } else {
-            session.submit(batch);
+            session.submit(commission);
         }
         return exchange.result;
     }

@@ -1,8 +1,6 @@
 package dev.tidelock.server.ports;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
@@ -11,9 +9,9 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Network;
 import dev.tidelock.server.security.Grants;
 import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.EventExecutorGroup;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,19 +19,20 @@ import java.util.concurrent.CompletableFuture;
 public final class Forwarder {
     private final Ports ports;
     private final String self;
-    private final EventExecutorGroup threads;
+    private final Network network;
     private final Service service;
 
-    public Forwarder(Ports ports, Member member, EventExecutorGroup threads) {
+    public Forwarder(Ports ports, Member member, Network network) {
         this.ports = ports;
-        this.threads = threads;
+        this.network = network;
         self = member.self().id();
-        service = member.service("ports.v1", (_, request) -> serve(request));
+        service = member.service("ports.v2", (_, request) -> serve(request));
     }
 
     /**
      * Carries out a request that begins with {@code open}, following the shard through failovers. Call it on {@code
-     * thread}, where the result completes too. Cancelling the result withdraws the request.
+     * thread}, where the result completes too. Cancelling the result says that the client's connection
+     * has closed, which withdraws the request if this server was {@linkplain Network#liveness live}.
      *
      * <p>The result answers each operation. It fails with {@link Failure#UNAVAILABLE} if the outcome is unknown
      * shortly after the timeout, and with any other failure only if the request changed nothing.
@@ -44,42 +43,47 @@ public final class Forwarder {
         if (!batch.rejected().isEmpty()) {
             throw Failure.exception(batch.rejected().getFirst().getRejected());
         }
-        return new Errand(this, ports, client, batch, timeout, thread).start();
+        var errand = new Errand(this, ports, Commission.of(client, batch), timeout, thread);
+        CompletableFuture<Response> result = errand.start();
+        var _ = result.whenComplete((_, _) -> {
+            if (result.isCancelled() && network.liveness().isLive()) {
+                errand.withdraw();
+            }
+        });
+        return result;
     }
 
     /** One try at one server. */
     CompletableFuture<Response> ask(
-            Server leader, PortClient client, Route route, Batch batch, Duration patience, EventExecutor thread) {
+            Server leader, Route route, Commission commission, Duration patience, EventExecutor thread) {
         if (leader.id().equals(self)) {
-            return Exchange.run(ports, client, route, batch, thread);
+            return Exchange.run(ports, route, commission, thread);
         }
         return Cancellable.map(
-                service.call(leader.id(), batch.request().toByteString(), patience),
-                reply -> parse(Response.parser(), reply));
+                service.call(leader.id(), commission.toBytes(), patience),
+                reply -> Commission.parse(Response.parser(), reply));
     }
 
-    /** The server that took the request has checked its token, and servers trust each other. */
     private CompletableFuture<ByteString> serve(ByteString bytes) {
-        EventExecutor thread = threads.next();
-        Request request = parse(Request.parser(), bytes);
-        PortClient client = PortClient.admit(request.getOpen(), Grants.ALL);
+        // On one thread, a withdrawal cannot overtake its request.
+        EventExecutor thread = network.threadFor(Commission.ticketOf(bytes));
+        return Cancellable.map(
+                Cancellable.compose(
+                        CompletableFuture.supplyAsync(() -> Commission.read(bytes), thread),
+                        commission -> serve(commission, thread)),
+                Response::toByteString);
+    }
+
+    private CompletableFuture<Response> serve(Commission commission, EventExecutor thread) {
         var located = new CompletableFuture<CompletableFuture<Route>>();
         CompletableFuture<Response> response = Cancellable.compose(
                 located,
                 lookup -> lookup.isCompletedExceptionally()
                         ? CompletableFuture.completedFuture(ShardSession.lastResponse(lookup.exceptionNow()))
-                        : Exchange.run(ports, client, lookup.resultNow(), new Batch(request, client), thread));
+                        : Exchange.run(ports, lookup.resultNow(), commission, thread));
         // Completing it only now, and on the thread, makes the step above run there.
-        CompletableFuture<Route> lookup = ports.locate(client);
+        CompletableFuture<Route> lookup = ports.locate(commission.client());
         var _ = lookup.whenCompleteAsync((_, _) -> located.complete(lookup), thread);
-        return Cancellable.map(response, Response::toByteString);
-    }
-
-    private static <T> T parse(Parser<T> parser, ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("another server sent a message that cannot be read", e);
-        }
+        return response;
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's session with an engine that this server runs, as seen from one network thread. Its methods are called on
- * that thread, and so is its listener. The last response has a redirect or an error, unless it is closed first.
+ * that thread, and so is its listener. The last response has a redirect or an error, unless it is ended first.
  */
 public final class ShardSession {
     private final Ports ports;
@@ -68,11 +68,19 @@ public final class ShardSession {
     }
 
     public void submit(Batch batch) {
+        submit(batch, batch::applyTo);
+    }
+
+    void submit(Commission commission) {
+        submit(commission.batch(), commission::applyTo);
+    }
+
+    private void submit(Batch batch, Consumer<Session> work) {
         long arrivedNanos = System.nanoTime();
         leadership.submit(batch.bytes(), _ -> {
             if (session != null && !answers.hasFailed()) {
                 answers.expect(batch, arrivedNanos);
-                batch.applyTo(session);
+                work.accept(session);
             }
         });
     }
@@ -90,8 +98,17 @@ public final class ShardSession {
         leadership.submit(0, _ -> leadership.whenRoom(() -> thread.execute(action)));
     }
 
-    /** Withdraws the session's waiting operations. The listener hears nothing more. */
+    /** The client has closed its connection, which withdraws its operations. The listener hears nothing more. */
     public void close() {
+        end(Session::close);
+    }
+
+    /** Ends the session for any other reason, which leaves saved requests waiting. The listener hears nothing more. */
+    public void detach() {
+        end(Session::detach);
+    }
+
+    private void end(Consumer<Session> how) {
         if (closed) {
             return;
         }
@@ -100,7 +117,7 @@ public final class ShardSession {
         stopWatchingSuccessors.run();
         leadership.submit(0, _ -> {
             if (session != null && !answers.hasFailed()) {
-                session.close();
+                how.accept(session);
             }
         });
     }

@@ -1,0 +1,76 @@
+package dev.tidelock.server.ports;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.tidelock.client.proto.Recall;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.engine.Session;
+import dev.tidelock.server.security.Grants;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * What the server that took a single request asks of a leader.
+ *
+ * @param ticket stands for the client's connection, through every try and at every leader
+ * @param withdraws whether it takes back the operation that {@code batch} recalls
+ */
+record Commission(PortClient client, Batch batch, long ticket, boolean withdraws) {
+    private static final int HEADER_BYTES = Long.BYTES + 1;
+
+    static Commission of(PortClient client, Batch batch) {
+        return new Commission(client, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false);
+    }
+
+    /** The server that took the request has checked its token, and servers trust each other. */
+    static Commission read(ByteString bytes) {
+        ByteBuffer header = bytes.substring(0, HEADER_BYTES).asReadOnlyByteBuffer();
+        Request request = parse(Request.parser(), bytes.substring(HEADER_BYTES));
+        PortClient client = PortClient.admit(request.getOpen(), Grants.ALL);
+        return new Commission(client, new Batch(request, client), header.getLong(), header.get() != 0);
+    }
+
+    /** Reads no more than the header. */
+    static long ticketOf(ByteString bytes) {
+        return bytes.substring(0, Long.BYTES).asReadOnlyByteBuffer().getLong();
+    }
+
+    static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("another server sent a message that cannot be read", e);
+        }
+    }
+
+    ByteString toBytes() {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putLong(ticket).put((byte) (withdraws ? 1 : 0));
+        return ByteString.copyFrom(header.flip()).concat(batch.request().toByteString());
+    }
+
+    Commission withTimeout(long timeoutNanos) {
+        return new Commission(client, batch.withTimeout(timeoutNanos), ticket, withdraws);
+    }
+
+    boolean hasOperation() {
+        return batch.firstSeq() > 0;
+    }
+
+    /** The recall is there for its answer, which comes only once the withdrawal has been saved. */
+    Commission withdrawal() {
+        Request request = Request.newBuilder()
+                .setOpen(batch.request().getOpen())
+                .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(1))
+                .build();
+        return new Commission(client, new Batch(request, client), ticket, true);
+    }
+
+    void applyTo(Session session) {
+        session.identify(ticket);
+        if (withdraws) {
+            session.withdraw(batch.request().getRecall().getFirstSeq());
+        }
+        batch.applyTo(session);
+    }
+}
