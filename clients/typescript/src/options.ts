@@ -1,7 +1,12 @@
 import { randomUUID, X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { BlockList, isIP } from "node:net";
 
 export const MAX_WINDOW = 32_768;
+
+const LOOPBACK = new BlockList();
+LOOPBACK.addSubnet("127.0.0.0", 8);
+LOOPBACK.addAddress("::1", "ipv6");
 
 export interface ClusterOptions {
   /** HOST:PORT of some servers, as a list or with commas. Default: TIDELOCK_CLUSTER, then 127.0.0.1:7400. */
@@ -49,8 +54,24 @@ export class ClusterSettings {
     this.authorityPem = authority ? readAuthority(authority) : undefined;
     this.token = (options.token ?? TIDELOCK_TOKEN ?? "").trim();
     if (!/^[!-~]*$/.test(this.token)) throw new RangeError("the token has a space or a character that is not ASCII");
+    const exposed = this.addresses.find((address) => !this.isPrivate(address));
+    if (this.token && exposed) {
+      const advice = "set TIDELOCK_CA, or the authority, to the cluster's ca.pem";
+      throw new RangeError(`the token would travel to ${exposed} in clear text: ${advice}`);
+    }
     this.connectTimeoutMs = options.connectTimeoutMs ?? 10_000;
   }
+
+  /** Whether nobody on the network can read what is sent there. A name other than localhost may lead anywhere. */
+  isPrivate(address: string): boolean {
+    const host = hostOf(address);
+    if (this.authorityPem !== undefined || host.toLowerCase() === "localhost") return true;
+    return isIP(host) !== 0 && LOOPBACK.check(host, isIP(host) === 6 ? "ipv6" : "ipv4");
+  }
+}
+
+export function hostOf(address: string): string {
+  return address.slice(0, address.lastIndexOf(":")).replace(/^\[|\]$/g, "");
 }
 
 function readAuthority(path: string): Buffer {

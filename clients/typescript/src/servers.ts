@@ -8,7 +8,7 @@ import {
   credentials,
   Metadata,
 } from "@grpc/grpc-js";
-import type { ClusterSettings } from "./options.js";
+import { type ClusterSettings, hostOf } from "./options.js";
 import { decode, encode, type Request, type Response } from "./wire.js";
 
 const REDIAL_MS = 250;
@@ -57,7 +57,7 @@ function dial(address: string, authorityPem: Buffer | undefined): Client {
   if (authorityPem === undefined) return new Client(target, credentials.createInsecure(), CHANNEL_OPTIONS);
   // gRPC would send an IP address as the TLS server name, which Node deprecates. A stand-in goes there instead, and
   // the certificate is still checked against the host that was dialled.
-  const host = address.slice(0, address.lastIndexOf(":")).replace(/^\[|\]$/g, "");
+  const host = hostOf(address);
   const security = credentials.createSsl(authorityPem, null, null, {
     checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
   });
@@ -109,7 +109,8 @@ export class Servers {
       this.#channels.set(address, channel);
     }
     const headers = new Metadata();
-    if (token) headers.set("authorization", `Bearer ${token}`);
+    // A server may name any address. One without TLS that is not on loopback is dialled without the token.
+    if (token && this.settings.isPrivate(address)) headers.set("authorization", `Bearer ${token}`);
     return { channel, call: channel.makeBidiStreamRequest("/tidelock.v1.Ports/Session", encode, decode, headers) };
   }
 

@@ -37,5 +37,11 @@ it("the console obeys the cluster's credentials", { timeout: 180_000 }, async (t
     await signIn(await readFile(join(folder, "admin.token"), "utf8"));
     await page.getByText("Healthy · 1 server").waitFor();
     assert.deepEqual(await page.context().cookies(), []);
+
+    // As behind a proxy that strips TLS: the page counts as insecure, so even a stored token stays at home.
+    await page.addInitScript(() => Object.defineProperty(window, "isSecureContext", { value: false }));
+    await page.reload();
+    await page.getByText("A token would travel in clear text").waitFor();
+    assert.equal(await page.getByLabel("Token").isVisible(), false);
   });
 });

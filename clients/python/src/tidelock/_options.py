@@ -1,5 +1,6 @@
 """How to reach a cluster, and who a session is. Both check what the caller gave."""
 
+import ipaddress
 import os
 import re
 import ssl
@@ -30,7 +31,21 @@ class ClusterOptions:
         self.token = (os.environ.get("TIDELOCK_TOKEN", "") if token is None else token).strip()
         if not re.fullmatch("[!-~]*", self.token):
             raise ValueError("the token has a space or a character that is not ASCII")
+        for address in self.addresses:
+            if self.token and not self.is_private(address):
+                advice = "set TIDELOCK_CA, or the authority, to the cluster's ca.pem"
+                raise ValueError(f"the token would travel to {address} in clear text: {advice}")
         self.connect_timeout = timeout
+
+    def is_private(self, address: str) -> bool:
+        """Whether nobody on the network can read what is sent there. A name other than localhost may lead anywhere."""
+        host = address.rpartition(":")[0].removeprefix("[").removesuffix("]")
+        if self.authority_pem is not None or host.lower() == "localhost":
+            return True
+        try:
+            return ipaddress.ip_address(host).is_loopback
+        except ValueError:
+            return False
 
 
 def _read_authority(path: Path) -> bytes:

@@ -34,7 +34,9 @@ class Channel:
             self.grpc = grpc.aio.secure_channel(target, credentials, _CHANNEL_OPTIONS)
         self.address = address
         self.streams = 0
-        self._metadata = (("authorization", f"Bearer {options.token}"),) if options.token else ()
+        # A server may name any address. One without TLS that is not on loopback is dialled without the token.
+        shows_token = options.token and options.is_private(address)
+        self._metadata = (("authorization", f"Bearer {options.token}"),) if shows_token else ()
         self._session = self.grpc.stream_stream(
             "/tidelock.v1.Ports/Session", wire.Request.SerializeToString, wire.Response.FromString
         )

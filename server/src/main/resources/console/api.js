@@ -74,17 +74,22 @@ export async function poll(intervalMs, signal, task, onError) {
  */
 async function post(method, request, signal) {
   const headers = new Headers({ "Content-Type": "application/json" });
-  if (hasToken()) {
+  if (hasToken() && isSecureContext) {
     headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`);
   }
   const response = await fetch(`v1/${method}`, {
     method: "POST",
     headers,
     body: JSON.stringify(request),
+    redirect: "error",
     signal,
   }).catch(() => {
     throw new ApiError(0, "This server does not answer");
   });
+  // Browsers count a page as secure if it came over TLS or from loopback.
+  if (response.status === 401 && !isSecureContext) {
+    throw new ApiError(0, "A token would travel in clear text: open the console over https");
+  }
   if (!response.ok) {
     throw new ApiError(response.status, (await response.json()).error);
   }

@@ -1,6 +1,7 @@
 package dev.tidelock.client;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
@@ -44,6 +45,14 @@ final class Servers {
         this.loop = loop;
         this.tls = options.authority() == null ? null : trusting(options.authority());
         this.known = new CopyOnWriteArrayList<>(options.addresses());
+        for (String address : known) {
+            if (options.token() != null && !isPrivate(address)) {
+                throw new TidelockException(
+                        TidelockException.Code.BAD_REQUEST,
+                        "the token would travel to " + address + " in clear text: set TIDELOCK_CA, or the authority,"
+                                + " to the cluster's ca.pem");
+            }
+        }
     }
 
     ClusterOptions options() {
@@ -133,7 +142,12 @@ final class Servers {
                 // A fixed window also turns off the pings with which gRPC would size it, one for most messages.
                 .flowControlWindow(FLOW_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES);
-        if (options.token() != null) {
+        // A server may name any address. One without TLS that is not on loopback is dialled without the token.
+        if (options.token() != null && isPrivate(address)) {
+            if (tls == null) {
+                // A proxy could be on another machine.
+                builder.proxyDetector(target -> null);
+            }
             Metadata headers = new Metadata();
             headers.put(AUTHORIZATION, "Bearer " + options.token());
             builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
@@ -144,6 +158,15 @@ final class Servers {
     void close() {
         channels.values().forEach(ManagedChannel::shutdownNow);
         channels.clear();
+    }
+
+    /** Whether nobody on the network can read what is sent there. A name other than localhost may lead anywhere. */
+    private boolean isPrivate(String address) {
+        String host = HostAndPort.fromString(address).getHost();
+        return tls != null
+                || host.equalsIgnoreCase("localhost")
+                || (InetAddresses.isInetAddress(host)
+                        && InetAddresses.forString(host).isLoopbackAddress());
     }
 
     private static SslContext trusting(Path authority) {
