@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -183,6 +184,30 @@ class CredentialsTest {
                         writer.put(Payload.json("1"));
                     })
                     .hasMessageContaining("revoked");
+        }
+    }
+
+    @Test
+    void noTokenWorksWhileALineRevokesNothingAndOpenSessionsWait() throws Exception {
+        Token lost = authority.issueToken(CRANES, HOUR);
+        try (var tidelock =
+                Tidelock.connect(options(authority.issueToken(CRANES, HOUR).text()))) {
+            PortWriter writer = tidelock.writer("orders/in", "crane-patient");
+            CompletableFuture<Outcome> put;
+            Files.writeString(credentials.revoked(), lost.id().substring(1));
+            try {
+                Thread.sleep(1_100);
+                put = writer.putAsync(Payload.json("1"));
+                assertThat(put(as(lost.text()), "orders/in", "crane-thief").status())
+                        .isEqualTo(503);
+                assertThat(put).isNotDone();
+            } finally {
+                Files.writeString(credentials.revoked(), lost.id());
+                Thread.sleep(1_100);
+            }
+            assertThat(put.join()).isInstanceOf(Outcome.Completed.class);
+            assertThat(put(as(lost.text()), "orders/in", "crane-thief").status())
+                    .isEqualTo(401);
         }
     }
 

@@ -1,64 +1,102 @@
 package dev.tidelock.server.security;
 
+import dev.tidelock.server.api.Failure;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The token ids in a file, which is read again at most once a second, and only while tokens are in use. */
+/**
+ * The token ids in a file, which is read again at most once a second, and only while tokens are in use. A file that
+ * cannot be understood may have been meant to revoke any token, so then none is accepted.
+ */
 final class RevokedTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
     private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
     // Ids are found wherever they stand, so that no comment, byte-order mark or line end can hide one.
     private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+    private static final Pattern BLANK_OR_COMMENT = Pattern.compile("\uFEFF?\\s*(#.*)?");
+
+    private record Reading(Set<String> ids, @Nullable String fault, long atNanos) {
+        boolean isOld() {
+            return System.nanoTime() - atNanos > REREAD_NANOS;
+        }
+    }
 
     private final Path file;
-    private final AtomicLong readAtNanos = new AtomicLong(System.nanoTime());
-    private volatile Set<String> ids;
-    private volatile boolean unreadable;
+    private volatile Reading last;
 
     RevokedTokens(Path file) throws IOException {
         this.file = file;
-        ids = read(file);
+        last = new Reading(read(file), null, System.nanoTime());
     }
 
+    /** Throws {@link Failure#UNAVAILABLE} while the file is faulty, so that clients wait for it to be mended. */
     boolean contains(String id) {
-        long last = readAtNanos.get();
-        long now = System.nanoTime();
-        if (now - last > REREAD_NANOS && readAtNanos.compareAndSet(last, now)) {
-            reread();
+        Reading reading = last.isOld() ? reread() : last;
+        if (reading.fault() != null) {
+            throw Failure.UNAVAILABLE.because("this server accepts no token until this is mended: " + reading.fault());
         }
-        return ids.contains(id);
+        return reading.ids().contains(id);
     }
 
-    private void reread() {
-        try {
-            ids = read(file);
-            unreadable = false;
-        } catch (IOException e) {
-            if (!unreadable) {
-                LOG.warn("Cannot read {} as UTF-8 text, so its earlier content stays in force: {}", file, e.toString());
+    private synchronized Reading reread() {
+        if (last.isOld()) {
+            String earlierFault = last.fault();
+            try {
+                last = new Reading(read(file), null, System.nanoTime());
+                if (earlierFault != null) {
+                    LOG.info("{} is mended, so tokens are accepted again", file);
+                }
+            } catch (IOException e) {
+                String fault = String.valueOf(e.getMessage());
+                last = new Reading(Set.of(), fault, System.nanoTime());
+                if (!fault.equals(earlierFault)) {
+                    LOG.error("No token is accepted until this is mended: {}", fault);
+                }
             }
-            unreadable = true;
         }
+        return last;
     }
 
     private static Set<String> read(Path file) throws IOException {
+        Set<String> ids = new HashSet<>();
+        List<String> lines = lines(file);
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index).toLowerCase(Locale.ROOT);
+            List<String> found =
+                    ID.matcher(line).results().map(MatchResult::group).toList();
+            if (found.isEmpty() && !BLANK_OR_COMMENT.matcher(line).matches()) {
+                // The line is not quoted, since it may be a whole token.
+                throw new IOException("line " + (index + 1) + " of " + file + " revokes nothing: it must hold a"
+                        + " token's id, as `credentials token --json` gives it, or start with #");
+            }
+            ids.addAll(found);
+        }
+        return ids;
+    }
+
+    private static List<String> lines(Path file) throws IOException {
         try {
-            return ID.matcher(Files.readString(file))
-                    .results()
-                    .map(MatchResult::group)
-                    .collect(Collectors.toUnmodifiableSet());
-        } catch (NoSuchFileException e) {
-            return Set.of();
+            return Files.readAllLines(file);
+        } catch (CharacterCodingException e) {
+            throw new IOException(file + " is not UTF-8 text", e);
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException && !Files.isSymbolicLink(file)) {
+                return List.of();
+            }
+            throw new IOException("cannot read " + file + ": " + e, e);
         }
     }
 }
