@@ -1,8 +1,10 @@
 """What the client decides by itself. The conformance suite covers all that needs a cluster."""
 
+import math
 import pickle
 import threading
 import unittest
+from collections import namedtuple
 from concurrent import futures
 
 import tidelock
@@ -17,6 +19,13 @@ class Local(unittest.TestCase):
         self.assertEqual(to_payload("1"), Payload(b'"1"'))
         self.assertEqual(to_payload(bytearray(b"1")), Payload(b"1", opaque=True))
         self.assertRaises(ValueError, to_payload, float("nan"))
+
+    def test_what_json_would_alter_is_refused(self) -> None:
+        bay = namedtuple("bay", "row")
+        for value in ({1: "a", "1": "b"}, {None: 1}, bay(3), math.inf, {1, 2}, [b"1"], "\ud800"):
+            for wrapped in (value, [{"deep": (value,)}]):
+                self.assertRaises((ValueError, TypeError), to_payload, wrapped)
+        self.assertEqual(to_payload([(-0.0, 2**70)]).text(), "[[-0.0,1180591620717411303424]]")
 
     def test_a_servers_advice_lengthens_the_gap_to_at_most_half_of_the_wait(self) -> None:
         pacer = Pacer()

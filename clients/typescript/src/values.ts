@@ -1,4 +1,5 @@
 import { TidelockError } from "./errors.js";
+import { toJson } from "./json.js";
 
 export const MAX_VALUE_BYTES = 2 << 20;
 
@@ -12,6 +13,7 @@ export class Payload {
 
   /** A value that is JSON text already. */
   static json(text: string): Payload {
+    if (!text.isWellFormed()) throw new TypeError("the text has half of a surrogate pair, which UTF-8 cannot hold");
     return new Payload(Buffer.from(text), false);
   }
 
@@ -36,9 +38,7 @@ export function toPayload(value: unknown): Payload {
 function encode(value: unknown): Payload {
   // A repeat must carry the same bytes, whatever the caller does to its array meanwhile.
   if (value instanceof Uint8Array) return new Payload(Buffer.from(value), true);
-  const text: string | undefined = JSON.stringify(value);
-  if (text === undefined) throw new TypeError(`a value of type ${typeof value} has no JSON form`);
-  return Payload.json(text);
+  return Payload.json(toJson(value));
 }
 
 /** The step is saved. */

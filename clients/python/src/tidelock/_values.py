@@ -1,6 +1,7 @@
 """Values, and how operations end."""
 
 import json
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -37,10 +38,28 @@ def to_payload(value: object) -> Payload:
         payload = Payload(bytes(value), True)
     else:
         payload = Payload(_ENCODER.encode(value).encode())
+        _require_unaltered(value)
     if len(payload.data) > MAX_VALUE_BYTES:
         size = len(payload.data)
         raise TidelockError(Code.TOO_LARGE, f"the value has {size} bytes, and the limit is {MAX_VALUE_BYTES}")
     return payload
+
+
+def _require_unaltered(value: object) -> None:
+    """Refuses the two things that the encoder alters without a word. It has already refused cycles."""
+    members: Iterable[object] = ()
+    if isinstance(value, dict):
+        for key in value:
+            if not isinstance(key, str):
+                raise ValueError(f"JSON would turn the key {key!r} into a string")
+        members = value.values()
+    elif isinstance(value, (list, tuple)):
+        if hasattr(value, "_fields"):
+            raise ValueError(f"JSON would drop the field names of a {type(value).__name__}: use its _asdict()")
+        members = value
+    for member in members:
+        if isinstance(member, (dict, list, tuple)):
+            _require_unaltered(member)
 
 
 @dataclass(slots=True)
