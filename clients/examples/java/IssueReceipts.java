@@ -12,6 +12,12 @@ public final class IssueReceipts {
         Tidelock cluster = Tidelock.connect();
         PortWriter writer = cluster.writer(args[1], "receipts");
         PortReader reader = cluster.reader(args[0], "receipts");
+        if (writer.nextSeq() <= reader.doneAtOpen() || writer.nextSeq() > reader.nextSeqAtOpen()) {
+            // One side was collected, erased or deployed anew, so a receipt's number no longer says which item it
+            // answers.
+            throw new IllegalStateException(
+                    "the takes and puts of 'receipts' are out of step: collect its items, and go on under a new name");
+        }
         while (reader.take() instanceof Outcome.Completed taken) {
             if (taken.seq() >= writer.nextSeq()) {
                 String item = taken.item().text();

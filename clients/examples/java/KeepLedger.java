@@ -1,5 +1,4 @@
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.PortReader;
@@ -8,6 +7,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 
 /** KeepLedger PORT LEDGER: appends each item to a file exactly once, however often it is killed and run. */
 public final class KeepLedger {
@@ -22,14 +23,22 @@ public final class KeepLedger {
             ledger.seek(end);
             int lastLine = saved.lastIndexOf('\n', end - 2) + 1;
             long lastSeq = end == 0 ? 0 : Long.parseLong(saved, lastLine, saved.indexOf('\t', lastLine), 10);
+            Set<String> savedLines = Set.copyOf(List.of(saved.substring(0, end).split("\n")));
+            if (lastSeq >= reader.nextSeqAtOpen()) {
+                throw new IllegalStateException(
+                        args[1] + " is ahead of the cluster, whose numbers have begun anew: start a new ledger");
+            }
 
             while (true) {
                 if (reader.take() instanceof Outcome.Completed taken) {
+                    String line = taken.seq() + "\t" + taken.item().bytes().toString(ISO_8859_1).replace('\n', ' ');
                     // An item that was saved but not yet acknowledged comes again, with the same seq.
                     if (taken.seq() > lastSeq) {
                         // The seq and the item's effect are saved in one write. With a database, use one transaction.
-                        String line = taken.seq() + "\t" + taken.item().text().replace('\n', ' ') + "\n";
-                        ledger.write(line.getBytes(UTF_8));
+                        ledger.write((line + "\n").getBytes(ISO_8859_1));
+                    } else if (!savedLines.contains(line)) {
+                        throw new IllegalStateException(
+                                args[1] + " does not have the item of seq " + taken.seq() + ": start a new ledger");
                     }
                     reader.acknowledge(taken.seq());
                 }

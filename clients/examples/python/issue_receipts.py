@@ -12,9 +12,13 @@ async def serve(source: str, target: str) -> None:
     cluster = tidelock.aio.connect()
     writer = await cluster.writer(target, "receipts")
     reader = await cluster.reader(source, "receipts", window=16)
+    if not reader.done_at_open < writer.next_seq <= reader.next_seq_at_open:
+        # One side was collected, erased or deployed anew, so a receipt's number no longer says which item it answers.
+        sys.exit("the takes and puts of 'receipts' are out of step: collect its items, and go on under a new name")
     async for taken in reader:
         if taken.seq >= writer.next_seq:
-            outcome = await writer.put({"receipt": taken.seq, "for": taken.item.parse()})
+            receipt = f'{{"receipt": {taken.seq}, "for": {taken.item.text()}}}'
+            outcome = await writer.put(tidelock.Payload.json(receipt))
             if not isinstance(outcome, tidelock.Completed):
                 print(f"no receipt for {taken.item.text()}: {outcome.reason}", file=sys.stderr)
         reader.acknowledge(taken.seq)

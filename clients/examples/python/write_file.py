@@ -1,15 +1,19 @@
 """write_file.py PORT FILE: puts each line of a JSON Lines file exactly once, however often it is killed and run."""
 
+import hashlib
 import sys
 from pathlib import Path
 
 import tidelock
 
 port, path = sys.argv[1:]
-lines = [line for line in Path(path).read_text("utf-8-sig").split("\n") if line.strip()]
+content = Path(path).read_bytes()
+lines = [line for line in content.decode("utf-8-sig").split("\n") if line.strip()]
 
 cluster = tidelock.connect()
-writer = cluster.writer(port, "file-writer")
+# The name stands for this very content, so the lines that it has put cannot be those of another file.
+writer = cluster.writer(port, f"file-{hashlib.sha256(content).hexdigest()}")
+print(f"earlier runs sent {writer.next_seq - 1} of {len(lines)} lines", file=sys.stderr)
 # Line n is always seq n, so the cluster knows where to go on. A timeout, or closing while puts wait, would use up
 # numbers without putting their lines.
 puts = [writer.submit(tidelock.Payload.json(line)) for line in lines[writer.next_seq - 1:]]

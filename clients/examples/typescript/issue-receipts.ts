@@ -1,6 +1,6 @@
 // issue-receipts FROM TO: takes each item and puts one receipt for it, however often it is killed and run.
 
-import { connect } from "tidelock";
+import { connect, Payload } from "tidelock";
 
 const [source, target] = process.argv.slice(2);
 if (!source || !target) throw new Error("usage: issue-receipts FROM TO");
@@ -10,9 +10,13 @@ if (!source || !target) throw new Error("usage: issue-receipts FROM TO");
 const cluster = connect();
 const writer = await cluster.writer(target, { client: "receipts" });
 const reader = await cluster.reader(source, { client: "receipts", window: 16 });
+if (writer.nextSeq <= reader.doneAtOpen || writer.nextSeq > reader.nextSeqAtOpen) {
+  // One side was collected, erased or deployed anew, so a receipt's number no longer says which item it answers.
+  throw new Error("the takes and puts of 'receipts' are out of step: collect its items, and go on under a new name");
+}
 for await (const taken of reader) {
   if (taken.seq >= writer.nextSeq) {
-    const put = await writer.put({ receipt: taken.seq, for: taken.item.parse() });
+    const put = await writer.put(Payload.json(`{"receipt": ${taken.seq}, "for": ${taken.item.text()}}`));
     if (put.outcome !== "completed") console.error(`no receipt for ${taken.item.text()}: ${put.reason}`);
   }
   reader.acknowledge(taken.seq);

@@ -10,15 +10,23 @@ if (!port || !path) throw new Error("usage: keep-ledger PORT LEDGER");
 const ledger = await open(path, "a+");
 const saved = await ledger.readFile();
 await ledger.truncate(saved.lastIndexOf("\n") + 1);
-const lastSeq = Number.parseInt(saved.toString().split("\n").at(-2) ?? "0", 10);
+const lines = saved.toString().split("\n").slice(0, -1);
+const savedLines = new Set(lines);
+const lastSeq = Number.parseInt(lines.at(-1) ?? "0", 10);
 
 const reader = await connect().reader(port, { client: "ledger" });
+if (lastSeq >= reader.nextSeqAtOpen) {
+  throw new Error(`${path} is ahead of the cluster, whose numbers have begun anew: start a new ledger`);
+}
 for await (const taken of reader) {
+  const line = `${taken.seq}\t${taken.item.text().replaceAll("\n", " ")}`;
   // An item that was saved but not yet acknowledged comes again, with the same seq.
   if (taken.seq > lastSeq) {
     // The seq and the item's effect are saved in one write. With a database, use one transaction.
-    await ledger.appendFile(`${taken.seq}\t${taken.item.text().replaceAll("\n", " ")}\n`);
+    await ledger.appendFile(`${line}\n`);
     await ledger.sync();
+  } else if (!savedLines.has(line)) {
+    throw new Error(`${path} does not have the item of seq ${taken.seq}: start a new ledger`);
   }
   reader.acknowledge(taken.seq);
 }

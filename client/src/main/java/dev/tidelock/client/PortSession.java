@@ -52,6 +52,14 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
         session.cancel();
     }
 
+    /**
+     * Says {@code done} up to {@code seq}, even for outcomes that this session has not heard or was to keep. Their items
+     * are gone for good. The session ends with {@code CONFLICT} if one of those operations has not settled.
+     */
+    public void releaseThrough(long seq) {
+        session.releaseThrough(seq);
+    }
+
     /** Completes once the cluster has saved {@code done} for all that has been acknowledged so far. */
     public CompletableFuture<Void> saveDone() {
         return Futures.offLoop(session.saveDone(), completions);

@@ -47,6 +47,7 @@ final class Session implements Link.Listener {
     private Opened atOpen = Opened.getDefaultInstance();
     private @Nullable TidelockException failure;
     private long firstSeq;
+    private long releasedByCaller;
     private int blockedCallers;
     private long unsentBytes;
     private long ticks;
@@ -154,6 +155,11 @@ final class Session implements Link.Listener {
                 cancelWanted = true;
             }
         }
+        flushIn(0);
+    }
+
+    synchronized void releaseThrough(long seq) {
+        releasedByCaller = Math.max(releasedByCaller, seq);
         flushIn(0);
     }
 
@@ -326,7 +332,7 @@ final class Session implements Link.Listener {
     }
 
     private long released() {
-        return options.shared() || window.first() <= firstSeq ? 0 : window.first() - 1;
+        return Math.max(releasedByCaller, options.shared() || window.first() <= firstSeq ? 0 : window.first() - 1);
     }
 
     /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */

@@ -27,8 +27,9 @@ record Answer(
         return new Answer("refused", null, null, reason, session.client(), seq, null);
     }
 
-    static Answer unknown(PortSession session, long seq, String reason, String repeat) {
-        return new Answer("unknown", null, null, reason, session.client(), seq, repeat);
+    static Answer unknown(PortSession session, Events.Unknown unknown, String repeat) {
+        String safeRepeat = unknown.displaced() ? null : repeat;
+        return new Answer("unknown", null, null, unknown.reason(), session.client(), unknown.seq(), safeRepeat);
     }
 
     /** In JSON a line break can only be white space, so replacing it changes no value. */

@@ -15,15 +15,15 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "collect",
         header = {
-            "Recover the kept items of a client that is gone for good, and erase it.",
+            "Recover the kept items of a client that is gone.",
             "",
             "  tidelock inspect queue                              lists the clients",
             "  tidelock collect queue/out --client billing-3 > recovered.jsonl",
             "  tidelock put queue/in < recovered.jsonl"
         },
         description = "Prints, one a line, the items that the client took but did not say `done` for; it may have"
-                + " handled some of them. At an input there are no items, only outcomes to erase. Never use an erased"
-                + " name again: the cluster no longer recognises its repeats.")
+                + " handled some of them. Then it says `done` for them. At an input there are no items, only"
+                + " outcomes to release. The name keeps its next seq, so a client that comes back goes on from there.")
 final class CollectCommand implements Callable<Integer> {
     @Parameters(paramLabel = "CONNECTOR/PORT", description = "The port.")
     String port;
@@ -34,6 +34,11 @@ final class CollectCommand implements Callable<Integer> {
     @Option(names = "--keep", description = "Only print the items, and change nothing.")
     boolean keep;
 
+    @Option(
+            names = "--erase",
+            description = "Also erase the name, which must never be used again: it would start anew at seq 1.")
+    boolean erase;
+
     @Mixin
     ClusterOption cluster;
 
@@ -42,6 +47,9 @@ final class CollectCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        if (keep && erase) {
+            throw Failure.badInput("--keep cannot go with --erase");
+        }
         OperationOptions options = new OperationOptions();
         options.client = client;
         options.cluster = cluster;
@@ -51,10 +59,6 @@ final class CollectCommand implements Callable<Integer> {
             PortSession found = open(connection, keep ? named.keepingOutcomes() : named);
             found.close();
             if (found.nextSeqAtOpen() == 1) {
-                // Asking has made the port remember the name, if it did not already.
-                if (!keep) {
-                    erase(connection, 1);
-                }
                 throw Failure.badInput("'" + client + "' has settled no operation at " + port
                         + ", so there is nothing to collect. `tidelock inspect` lists the clients.");
             }
@@ -72,16 +76,31 @@ final class CollectCommand implements Callable<Integer> {
                     items = stream.written();
                 }
             }
-            if (!keep) {
+            if (erase) {
                 erase(connection, found.nextSeqAtOpen());
+            } else if (!keep) {
+                release(connection, found.nextSeqAtOpen() - 1);
             }
             Output.note("%s had %s, with %s.%s"
                     .formatted(
                             client,
                             Output.count(kept, "kept outcome"),
                             Output.count(items, "item"),
-                            keep ? "" : " It is erased."));
+                            keep ? "" : erase ? " It is erased." : " It keeps only its next seq."));
             return 0;
+        }
+    }
+
+    private void release(Tidelock connection, long lastSeq) {
+        SessionOptions beside = SessionOptions.named(client).keepingOutcomes();
+        try (PortSession session = open(connection, beside)) {
+            session.releaseThrough(lastSeq);
+        }
+        // Closing gives up silently if the cluster does not answer; so look again.
+        try (PortSession session = open(connection, beside)) {
+            if (session.doneAtOpen() < lastSeq) {
+                throw Failure.unknown(client + " may still have its outcomes. Run this again.");
+            }
         }
     }
 

@@ -33,7 +33,8 @@ final class Events implements Callback, AutoCloseable {
 
     record Refused(long seq, String reason) implements Event {}
 
-    record Unknown(long seq, String reason) implements Event {}
+    /** If {@code displaced}, the name has passed to another run, so the {@code seq} may now mean another operation. */
+    record Unknown(long seq, String reason, boolean displaced) implements Event {}
 
     record Rejected(long seq, TidelockException error) implements Event {}
 
@@ -102,8 +103,8 @@ final class Events implements Callback, AutoCloseable {
     public void onError(long seq, TidelockException error) {
         queue.add(
                 switch (error.code()) {
-                    case UNREACHABLE, CLOSED, SUPERSEDED, FORGOTTEN, INTERNAL ->
-                        new Unknown(seq, String.valueOf(error.getMessage()));
+                    case UNREACHABLE, CLOSED, INTERNAL -> new Unknown(seq, String.valueOf(error.getMessage()), false);
+                    case SUPERSEDED, FORGOTTEN -> new Unknown(seq, String.valueOf(error.getMessage()), true);
                     default -> new Rejected(seq, error);
                 });
     }

@@ -2,11 +2,13 @@ package dev.tidelock.cli.command;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.model.Json;
+import dev.tidelock.server.ports.JsonText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,13 +19,15 @@ final class JsonLines {
     private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
 
     private final InputStream input;
+    private final long fromLine;
     private final byte[] chunk = new byte[1 << 16];
     private int position;
     private int limit;
     private long line;
 
-    JsonLines(InputStream input) {
+    JsonLines(InputStream input, long fromLine) {
         this.input = input;
+        this.fromLine = fromLine;
     }
 
     /** The number of the line that {@link #next} last returned. */
@@ -35,6 +39,9 @@ final class JsonLines {
     @Nullable
     Payload next() throws IOException {
         for (ByteString bytes = readLine(); bytes != null; bytes = readLine()) {
+            if (line < fromLine) {
+                continue;
+            }
             if (line == 1 && bytes.startsWith(BYTE_ORDER_MARK)) {
                 bytes = bytes.substring(BYTE_ORDER_MARK.size());
             }
@@ -63,8 +70,12 @@ final class JsonLines {
             String column = e.getLocation() == null
                     ? ""
                     : " at column " + e.getLocation().getColumnNr();
-            String hint = Character.isLetter(text.charAt(0)) ? "\n  A string needs its quotes, as in '\"hello\"'." : "";
-            throw Failure.badInput(place + " is not JSON" + column + ": " + e.getOriginalMessage() + hint);
+            String hint = Character.isLetter(text.charAt(0))
+                    ? "\n  A string needs its quotes, as in '\"hello\"'."
+                    : e instanceof JsonEOFException
+                            ? "\n  A value must be whole, and on stdin on one line: `jq -c` writes it so."
+                            : "";
+            throw Failure.badInput(place + " is not JSON" + column + ": " + JsonText.cause(e) + hint);
         }
     }
 

@@ -48,11 +48,16 @@ final class OperationOptions {
         return Tidelock.connect(cluster.options(Objects.requireNonNullElse(timeout, Duration.ZERO)));
     }
 
+    /** Numbered puts keep their outcomes, since only against those can the cluster compare a repeat. */
     PortWriter writer(Tidelock connection, String port, boolean single) {
-        return open(
-                session(single),
-                session -> connection.writer(port, session),
-                session -> connection.reader(port, session));
+        SessionOptions options = session(true);
+        if (seq != null && !single) {
+            // Ends the name's other runs, and waits until none of their puts is in doubt.
+            try (PortWriter resumed = connection.writer(port, options.client())) {
+                options = options.startingAt(Math.max(seq, resumed.doneAtOpen() + 1));
+            }
+        }
+        return open(options, session -> connection.writer(port, session), session -> connection.reader(port, session));
     }
 
     PortReader reader(Tidelock connection, String port, boolean single) {
@@ -75,8 +80,8 @@ final class OperationOptions {
         }
     }
 
-    /** A single numbered operation stays repeatable. A stream cannot, since the cluster keeps only so many outcomes. */
-    SessionOptions session(boolean single) {
+    /** With {@code repeatable}, numbered operations keep their outcomes. */
+    SessionOptions session(boolean repeatable) {
         if (client == null && seq != null) {
             throw Failure.badInput("--seq numbers the operations of one client, so it needs --client");
         }
@@ -85,7 +90,7 @@ final class OperationOptions {
                 return SessionOptions.throwaway("cli-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
             }
             SessionOptions named = SessionOptions.named(client);
-            return seq == null ? named : single ? named.startingAt(seq).keepingOutcomes() : named.startingAt(seq);
+            return seq == null ? named : repeatable ? named.startingAt(seq).keepingOutcomes() : named.startingAt(seq);
         } catch (IllegalArgumentException e) {
             throw Failure.badInput(String.valueOf(e.getMessage()));
         }
@@ -99,11 +104,16 @@ final class OperationOptions {
     }
 
     int reportUnknown(String operation, PortSession session, Events.Unknown unknown, String repeat) {
-        output.report(Answer.unknown(session, unknown.seq(), unknown.reason(), repeat), () -> {});
+        output.report(Answer.unknown(session, unknown, repeat), () -> {});
         Output.note("unknown: the %s on %s may or may not have happened (%s)."
                 .formatted(operation, session.port(), unknown.reason()));
-        Output.note("  Repeating it is safe: " + repeat);
+        Output.note(unknown.displaced() ? displaced(session) : "  Repeating it is safe: " + repeat);
         return Failure.UNKNOWN;
+    }
+
+    static String displaced(PortSession session) {
+        return "  No repeat is safe: another run has taken over the name '" + session.client()
+                + "', and with it these numbers. Give runs that overlap different names.";
     }
 
     /** The command that repeats the session's operation {@code repeatedSeq}. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -35,21 +36,28 @@ final class PutCommand implements Callable<Integer> {
             description = "The value. Without it, each line of stdin is one.")
     String json = STDIN;
 
+    @Option(names = "--from-line", paramLabel = "N", description = "Leave out the lines of stdin before this one.")
+    long fromLine = 1;
+
     @Mixin
     OperationOptions options;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Payload value = json.equals(STDIN) ? null : JsonLines.parse(json, "the value");
+        if (fromLine < 1 || (value != null && fromLine != 1)) {
+            throw Failure.badInput("--from-line must be at least 1, and is only for stdin");
+        }
         try (Tidelock cluster = options.connect()) {
             PortWriter writer = options.writer(cluster, port, value != null);
             try (Events events = new Events(cluster, writer)) {
-                // Cancelling would refuse a numbered stream's waiting lines for good, and running it again would skip
-                // them.
+                // Cancelling would refuse a numbered stream's waiting lines for good, even if it is run again.
                 if (value != null || options.seq == null) {
                     events.endOnSignal();
                 }
-                return value == null ? new PutStream(writer, events, options).run() : putOne(writer, events, value);
+                return value == null
+                        ? new PutStream(writer, events, options, fromLine).run()
+                        : putOne(writer, events, value);
             }
         }
     }

@@ -24,7 +24,8 @@ final class PutStream {
     private final PortWriter writer;
     private final Events events;
     private final OperationOptions options;
-    private final long firstSeq;
+    private final long fromLine;
+    private final @Nullable NumberedInput numbered;
     private final Semaphore room = new Semaphore(WINDOW_UNITS);
     private final Map<Long, Sent> underWay = new ConcurrentHashMap<>();
     private volatile @Nullable RuntimeException error;
@@ -32,32 +33,40 @@ final class PutStream {
     private volatile boolean inputEnded;
     private long completed;
     private long refused;
-    private long settledEarlier;
+    private long completedEarlier;
     private long unknown;
+    private Events.@Nullable Unknown firstUnknown;
+    private long unknownFromLine;
 
-    PutStream(PortWriter writer, Events events, OperationOptions options) {
+    PutStream(PortWriter writer, Events events, OperationOptions options, long fromLine) {
         this.writer = writer;
         this.events = events;
         this.options = options;
-        firstSeq = writer.nextSeq();
+        this.fromLine = fromLine;
+        numbered = options.seq == null ? null : new NumberedInput(writer, options.seq);
     }
 
     int run() throws InterruptedException {
         Thread.ofPlatform().daemon().name("stdin").start(this::submitAll);
-        String repeat = options.repeat(writer, firstSeq, "put", writer.port());
         for (Events.Event event = events.next(); !(event instanceof Events.Ended); event = events.next()) {
-            count(event, repeat);
+            count(event);
         }
         Output.note(Output.count(completed, "put") + " completed"
+                + (completedEarlier > 0 ? " (" + completedEarlier + " of them in an earlier run)" : "")
                 + (refused > 0 ? ", " + refused + " refused" : "")
                 + (unknown > 0 ? ", " + unknown + " unknown" : "")
-                + (settledEarlier > 0
-                        ? ", " + settledEarlier
+                + (numbered != null && numbered.recognised() > 0
+                        ? ", " + numbered.recognised()
                                 + " skipped because an earlier run completed them or reported them refused"
                         : "")
                 + (inputEnded ? "." : ". Nothing after line " + linesSent + " was sent."));
-        if (unknown > 0) {
-            Output.note("  Repeating it with the same input is safe: " + repeat);
+        if (firstUnknown != null) {
+            Output.note(
+                    "  From line %d on, outcomes are unknown: %s.".formatted(unknownFromLine, firstUnknown.reason()));
+            Output.note(
+                    firstUnknown.displaced()
+                            ? OperationOptions.displaced(writer)
+                            : "  Repeating it with the same input is safe: " + repeat(firstUnknown));
             return Failure.UNKNOWN;
         }
         RuntimeException first = error;
@@ -67,49 +76,69 @@ final class PutStream {
         return refused > 0 || !inputEnded ? Failure.REFUSED : 0;
     }
 
-    private void count(Events.Event event, String repeat) {
+    private void count(Events.Event event) {
         Output output = options.output;
         switch (event) {
             case Events.Completed(var outcome) -> {
-                settle(outcome.seq());
                 completed++;
+                completedEarlier += outcome.seq() < writer.nextSeqAtOpen() ? 1 : 0;
                 output.report(Answer.completed(writer, outcome), () -> {});
+                settle(outcome.seq());
             }
             case Events.Refused(long seq, String reason) -> {
-                long line = settle(seq);
                 refused++;
                 output.report(
                         Answer.refused(writer, seq, reason),
-                        () -> Output.note("line %d was refused: %s".formatted(line, reason)));
-            }
-            case Events.Unknown(long seq, String reason) -> {
+                        () -> Output.note("line %d was refused: %s".formatted(lineOf(seq), reason)));
                 settle(seq);
+            }
+            case Events.Unknown outcome -> {
+                if (firstUnknown == null) {
+                    firstUnknown = outcome;
+                    unknownFromLine = lineOf(outcome.seq());
+                }
                 unknown++;
-                output.report(Answer.unknown(writer, seq, reason, repeat), () -> {});
+                output.report(Answer.unknown(writer, outcome, repeat(firstUnknown)), () -> {});
                 events.end();
+                settle(outcome.seq());
             }
             case Events.Rejected(long seq, TidelockException rejection) -> {
-                long line = settle(seq);
-                if (rejection.code() == TidelockException.Code.GONE) {
-                    settledEarlier++;
-                } else {
-                    fail(new TidelockException(rejection.code(), "line " + line + ": " + rejection.getMessage()));
-                    events.end();
-                }
+                String message = "line " + lineOf(seq) + ": " + rejection.getMessage();
+                fail(
+                        switch (rejection.code()) {
+                            case GONE, CONFLICT -> Failure.badInput(message + NumberedInput.otherInput(writer));
+                            default -> new TidelockException(rejection.code(), message);
+                        });
+                events.end();
+                settle(seq);
             }
             case Events.Ended _ -> {}
         }
     }
 
-    private long settle(long seq) {
-        Sent sent = Objects.requireNonNull(underWay.remove(seq));
-        room.release(sent.units());
-        return sent.line();
+    /** A stream without {@code --seq} has said {@code done} for what it heard, so its repeat begins after that. */
+    private String repeat(Events.Unknown first) {
+        long line = numbered == null ? unknownFromLine : fromLine;
+        long seq = numbered == null ? first.seq() : Objects.requireNonNull(options.seq);
+        return line == 1
+                ? options.repeat(writer, seq, "put", writer.port())
+                : options.repeat(writer, seq, "put", writer.port(), "--from-line", Long.toString(line));
+    }
+
+    private long lineOf(long seq) {
+        return Objects.requireNonNull(underWay.get(seq)).line();
+    }
+
+    private void settle(long seq) {
+        room.release(Objects.requireNonNull(underWay.remove(seq)).units());
     }
 
     private void submitAll() {
         try {
-            JsonLines lines = new JsonLines(System.in);
+            JsonLines lines = new JsonLines(System.in, fromLine);
+            if (numbered != null) {
+                numbered.skipWhatIsDone(lines);
+            }
             for (Payload value = lines.next(); value != null; value = lines.next()) {
                 if (!submit(value, lines.line())) {
                     return;
@@ -128,9 +157,17 @@ final class PutStream {
 
     private boolean submit(Payload value, long line) {
         int units = 1 + value.bytes().size() / UNIT_BYTES;
+        if (writer.nextSeq() == writer.nextSeqAtOpen()) {
+            // No new line is put until the cluster has found all the repeated ones to be the same.
+            room.acquireUninterruptibly(WINDOW_UNITS);
+            room.release(WINDOW_UNITS);
+        }
         room.acquireUninterruptibly(units);
         try {
             return events.unlessEnding(() -> {
+                if (numbered != null) {
+                    numbered.beforePut(value);
+                }
                 underWay.put(writer.nextSeq(), new Sent(line, units));
                 writer.put(value, options.timeout, events);
                 linesSent = line;

@@ -129,8 +129,10 @@ final class TakeStream {
     }
 
     private int conclude() {
-        String collect = options.cluster.commandLine(List.of(
-                options.client == null || keptOnly ? "collect" : "take", reader.port(), "--client", reader.client()));
+        String collect = options.cluster.commandLine(
+                options.client == null
+                        ? List.of("collect", reader.port(), "--client", reader.client(), "--erase")
+                        : List.of(keptOnly ? "collect" : "take", reader.port(), "--client", reader.client()));
         if (unwritten > 0) {
             Output.note("The output has closed. The cluster keeps %s that could not be written. To get them: %s"
                     .formatted(Output.count(unwritten, "item"), collect));

@@ -134,9 +134,9 @@ class PutAndTakeTest {
         assertThat(take.waitFor()).isEqualTo(1);
 
         String client = clients("pipe").getFirst();
-        assertThat(complaint).contains("tidelock collect pipe/out --client " + client);
+        assertThat(complaint).contains("tidelock collect pipe/out --client " + client + " --erase");
         Result looked = cli.ok("collect", "pipe/out", "--client", client, "--keep");
-        Result collected = cli.ok("collect", "pipe/out", "--client", client);
+        Result collected = cli.ok("collect", "pipe/out", "--client", client, "--erase");
         assertThat(collected.lines()).isNotEmpty().isEqualTo(looked.lines());
         received.addAll(collected.lines());
         received.addAll(drain("pipe"));
@@ -149,7 +149,8 @@ class PutAndTakeTest {
         deployQueue("gone");
         cli.ok("put", "gone/in", "[7]", "--client", "w", "--seq", 1);
         assertThat(cli.ok("inspect", "gone").out()).contains("[7]").containsPattern("in +w +0 +2 +1");
-        assertThat(cli.ok("collect", "gone/in", "--client", "w").out()).isEmpty();
+        assertThat(cli.ok("collect", "gone/in", "--client", "w", "--erase").out())
+                .isEmpty();
         assertThat(clients("gone")).isEmpty();
         cli.run("collect", "gone/in", "--client", "w").exits(2);
     }
@@ -169,6 +170,12 @@ class PutAndTakeTest {
     void badRequestsNameTheCauseAndChangeNothing() {
         deployQueue("strict");
         assertThat(cli.run("put", "strict/in", "{\"a\":").exits(2).err()).contains("not JSON");
+        for (String nearly :
+                List.of("{\"a\": NaN}", "[\n1\n]", "// note", "+1", "1\u001e2", "[".repeat(1_001), "[1}")) {
+            assertThat(cli.pipe(nearly, "put", "strict/in").exits(2).err())
+                    .contains("line 1 of stdin is not JSON")
+                    .doesNotContain("Feature", "REDACTED", "Constraints");
+        }
         assertThat(cli.run("put", "strict/inn", 1).exits(2).err()).contains("inn");
         assertThat(cli.run("put", "strict/out", 1).exits(2).err()).contains("strict/out");
         assertThat(cli.run("take", "nothing/out", "--json")

@@ -46,11 +46,19 @@ public final class JsonText {
         }
     }
 
-    /** The parser's complaint and its place, without its advice to Java programmers. */
-    public static String describe(JsonProcessingException e) {
-        String cause = e.getOriginalMessage()
+    /** The parser's complaint, without its advice to Java programmers. */
+    public static String cause(JsonProcessingException e) {
+        return e.getOriginalMessage()
+                .replaceAll("maybe a \\(non-standard\\) comment.*", "JSON has no comments")
                 .replaceAll(
-                        " \\((start marker|for \\w+ starting) at \\[Source.*|: enable `.*|, from `Stream[^`]*`", "");
+                        " \\((start marker|for \\w+ starting) at \\[Source.*|: enable `.*|, from `Stream[^`]*`"
+                                + "| \\(consider enabling.*",
+                        "");
+    }
+
+    /** The {@link #cause} and its place. */
+    public static String describe(JsonProcessingException e) {
+        String cause = cause(e);
         return e.getLocation() == null
                 ? cause
                 : cause + " (line " + e.getLocation().getLineNr() + ", column "
