@@ -64,7 +64,7 @@ class AdminTest {
             assertThat(broken.admin().why(new Why("cut/in")).causes())
                     .extracting(Why.Cause::kind, Why.Cause::server)
                     .containsExactly(tuple("unreachable", "b1"));
-            assertThat(broken.admin().inspect(new Inspect("cut", 0)).unreachable())
+            assertThat(broken.admin().inspect(new Inspect("cut", 0, false)).unreachable())
                     .hasSize(2);
         }
     }
@@ -77,13 +77,13 @@ class AdminTest {
                 .forEach(in::put);
         assertThat(new TestClient(cluster, "looks", "out").take()).isEqualTo("2");
 
-        Inspect.Reply reply = cluster.admin().inspect(new Inspect("looks", 2));
+        Inspect.Reply reply = cluster.admin().inspect(new Inspect("looks", 2, false));
 
         assertThat(reply.buffers()).singleElement().satisfies(buffer -> {
             assertThat(buffer.fill()).isEqualTo(3);
             assertThat(buffer.items()).extracting(Inspect.Item::value).containsExactly("{\"teu\":3}", "{\"teu\":4}");
         });
-        assertThat(reply.deadLetters().items()).containsExactly(new Inspect.Item("{\"no\":1}"));
+        assertThat(reply.deadLetters().items()).containsExactly(new Inspect.Item("{\"no\":1}", false));
         assertThat(reply.ports())
                 .filteredOn(port -> port.name().equals("in"))
                 .flatExtracting(Inspect.PortClients::clients)

@@ -1,7 +1,9 @@
 package dev.tidelock.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Caller;
@@ -51,6 +53,14 @@ final class TestClient {
 
     void done() {
         perform(session -> session.done(seq));
+    }
+
+    /** Sends requests on a session that stays open, and waits for no answer. */
+    void leaveWaiting(Consumer<Session> requests) {
+        Status.ShardStatus shard = cluster.shardOf(connector, port);
+        Leadership leader = cluster.member(requireNonNull(shard.leader())).leadership(shard.id());
+        requireNonNull(leader)
+                .submit(0, engine -> requests.accept(engine.open(connector, port, "tester", false, new Listener())));
     }
 
     private String perform(Consumer<Session> operation) {

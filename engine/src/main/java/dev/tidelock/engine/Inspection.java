@@ -52,14 +52,27 @@ final class Inspection {
         if (end instanceof PortEnd port) {
             for (ClientLane lane : port.lanes()) {
                 Ledger ledger = lane.ledger;
+                int count = lane.waiting.count();
+                long missingSeq = count > lane.arrived() ? ledger.nextSeq() + lane.arrived() : 0;
                 clients.add(new PartReport.ClientReport(
-                        ledger.client(), ledger.done(), ledger.nextSeq(), lane.arrived(), ledger.keptBytes()));
-                waiting += lane.arrived();
+                        ledger.client(), ledger.done(), ledger.nextSeq(), count, missingSeq, ledger.keptBytes()));
+                waiting += count;
             }
         }
         int capacity = end instanceof BufferEnd buffered ? buffered.buffer.capacity() : 0;
+        Long nextItem = end instanceof BufferEnd buffered && buffered.half != null
+                ? end.store.items().end()
+                : null;
         return new PartReport.EndReport(
-                end.region.id, end.kind(), end.definition.name(), end.flowed, waiting, capacity, clients);
+                end.region.id,
+                end.kind(),
+                end.definition.name(),
+                end.flowed,
+                waiting,
+                capacity,
+                end.isOverLimit(),
+                nextItem,
+                clients);
     }
 
     private static Explanation.Cause cause(View view, int shard, Obstacle obstacle) {

@@ -2,6 +2,7 @@ package dev.tidelock.engine;
 
 import dev.tidelock.model.End;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One part as its leader sees it.
@@ -18,6 +19,8 @@ public record PartReport(
      * @param waiting operations at a port, items in a buffer as this end knows them, or 1 for a cell whose content is
      *     not its initial one
      * @param capacity of a buffer; otherwise 0
+     * @param overLimit whether it holds as many bytes as it may
+     * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
      * @param clients of a port
      */
     public record EndReport(
@@ -27,8 +30,14 @@ public record PartReport(
             long flowed,
             long waiting,
             int capacity,
+            boolean overLimit,
+            @Nullable Long nextItem,
             List<ClientReport> clients) {}
 
-    /** Outcomes are kept for {@code done < seq < nextSeq}. */
-    public record ClientReport(String client, long done, long nextSeq, int waiting, long keptBytes) {}
+    /**
+     * Outcomes are kept for {@code done < seq < nextSeq}.
+     *
+     * @param missingSeq the operation that has not arrived although later ones wait for it, or 0
+     */
+    public record ClientReport(String client, long done, long nextSeq, int waiting, long missingSeq, long keptBytes) {}
 }

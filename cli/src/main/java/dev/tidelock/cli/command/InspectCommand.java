@@ -1,10 +1,8 @@
 package dev.tidelock.cli.command;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.model.Json;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -41,62 +39,62 @@ final class InspectCommand implements Callable<Integer> {
     Output output;
 
     @Override
-    public Integer call() throws IOException {
-        // The reply holds users' values as raw JSON, which --json must pass on digit for digit.
-        String text = cluster.call("inspect", new Inspect(connector, limit));
-        JsonNode reply = Json.MAPPER.readTree(text);
+    public Integer call() {
+        // Values come as text, and are printed as they stand: parsing one could change it.
+        Inspect.Reply reply = cluster.call("inspect", new Inspect(connector, limit, true), Inspect.Reply.class);
         if (output.json) {
-            Output.line(text.replaceAll("[\r\n]", " "));
+            Output.line(Output.oneLine(Json.write(reply).toStringUtf8()));
         } else {
             print(reply);
         }
-        reply.path("unreachable").forEach(part -> Output.note("Left out: " + part.asText()));
-        return reply.path("unreachable").isEmpty() ? 0 : Failure.UNKNOWN;
+        reply.unreachable().forEach(part -> Output.note("Left out: " + part));
+        return reply.unreachable().isEmpty() ? 0 : Failure.UNKNOWN;
     }
 
-    private static void print(JsonNode reply) {
-        List<JsonNode> filled = reply.path("buffers")
-                .valueStream()
-                .filter(buffer -> buffer.path("fill").asLong() > 0)
+    private static void print(Inspect.Reply reply) {
+        List<Inspect.BufferContent> listed = reply.buffers().stream()
+                .filter(buffer -> buffer.fill() == null || buffer.fill() > 0)
                 .toList();
-        Output.line("%d of %s in use."
-                .formatted(filled.size(), Output.count(reply.path("buffers").size(), "buffer")));
-        for (JsonNode buffer : filled) {
-            printItems(
-                    "%s holds %s of %s"
-                            .formatted(buffer.path("name").asText(), buffer.path("fill"), buffer.path("capacity")),
-                    buffer);
+        long unknown = listed.stream().filter(buffer -> buffer.fill() == null).count();
+        Output.line("%d of %s in use%s."
+                .formatted(
+                        listed.size() - unknown,
+                        Output.count(reply.buffers().size(), "buffer"),
+                        unknown == 0 ? "" : ", and " + unknown + " not known"));
+        for (Inspect.BufferContent buffer : listed) {
+            Object fill = buffer.fill() == null ? "an unknown number" : buffer.fill();
+            printItems("%s holds %s of %d".formatted(buffer.name(), fill, buffer.capacity()), buffer);
         }
-        JsonNode deadLetters = reply.path("deadLetters");
-        printItems(Output.count(deadLetters.path("fill").asLong(), "dead letter"), deadLetters);
-        List<Map.Entry<String, JsonNode>> clients = reply.path("ports")
-                .valueStream()
-                .flatMap(port -> port.path("clients")
-                        .valueStream()
-                        .map(client -> Map.entry(port.path("name").asText(), client)))
+        Long deadLetters = reply.deadLetters().fill();
+        printItems(
+                deadLetters == null ? "An unknown number of dead letters" : Output.count(deadLetters, "dead letter"),
+                reply.deadLetters());
+        List<Map.Entry<String, Inspect.Client>> clients = reply.ports().stream()
+                .flatMap(port -> port.clients().stream().map(client -> Map.entry(port.name(), client)))
                 .toList();
         Output.table("PORT,CLIENT,DONE,NEXT SEQ,KEPT OUTCOMES,WAITING", clients, entry -> {
-            JsonNode client = entry.getValue();
-            long done = client.path("done").asLong();
-            long nextSeq = client.path("nextSeq").asLong();
+            Inspect.Client client = entry.getValue();
             return new Object[] {
                 entry.getKey(),
-                client.path("client").asText(),
-                done,
-                nextSeq,
-                nextSeq - done - 1,
-                client.path("waiting")
+                client.client(),
+                client.done(),
+                client.nextSeq(),
+                client.nextSeq() - client.done() - 1,
+                client.waiting() + (client.missingSeq() == 0 ? "" : " (seq " + client.missingSeq() + " is missing)")
             };
         });
+        if (!reply.unreachable().isEmpty()) {
+            Output.line("Ports on shards that did not answer may have clients that are not listed.");
+        }
     }
 
-    private static void printItems(String heading, JsonNode buffer) {
-        JsonNode items = buffer.path("items");
+    private static void printItems(String heading, Inspect.BufferContent buffer) {
+        List<Inspect.Item> items = buffer.items();
         Output.line(heading + (items.isEmpty() ? "." : ", oldest first:"));
-        items.forEach(item -> Output.line("  " + item.path("value")));
-        long hidden = buffer.path("fill").asLong() - items.size();
-        if (hidden > 0) {
-            Output.line("  and " + hidden + " more");
+        items.forEach(
+                item -> Output.line("  " + Output.oneLine(item.value()) + (item.opaque() ? " (opaque bytes)" : "")));
+        if (buffer.fill() != null && buffer.fill() > items.size()) {
+            Output.line("  and " + (buffer.fill() - items.size()) + " more");
         }
     }
 }

@@ -57,6 +57,11 @@ final class Output {
         }
     }
 
+    /** In JSON a line break can only be white space, so replacing it changes no value. */
+    static String oneLine(String json) {
+        return json.replace('\n', ' ').replace('\r', ' ');
+    }
+
     static String count(long number, String noun) {
         return "%,d %s%s".formatted(number, noun, number == 1 ? "" : "s");
     }

@@ -48,7 +48,8 @@ final class TraceCommand implements Runnable {
             Output.note("(" + Output.count(step.skipped(), "step") + " came too fast to show)");
         }
         String uses = step.uses().stream()
-                .map(use -> use.kind() + " " + use.name() + (use.value() == null ? "" : " " + use.value()))
+                .map(use ->
+                        use.kind() + " " + use.name() + (use.value() == null ? "" : " " + Output.oneLine(use.value())))
                 .collect(Collectors.joining(", "));
         Output.line(
                 "%s on %s%s: %s".formatted(step.step(), step.server(), step.negotiated() ? ", negotiated" : "", uses));

@@ -121,7 +121,7 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Inspect.Reply inspect(Inspect request) {
-        return inspector.inspect(fresh().requireDeployed(request.connector()), request.limit());
+        return inspector.inspect(fresh().requireDeployed(request.connector()), request);
     }
 
     @Override

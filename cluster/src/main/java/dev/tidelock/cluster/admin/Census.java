@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster at one moment, from asking the servers themselves. It needs no leader, not even the catalog's. */
 final class Census {
-    private record BufferName(long deployment, String name) {}
-
     private record Poll(Collection<String> servers, boolean withFills) {}
 
     private record Surveys(Map<String, Queries.Survey> byServer) {}
@@ -41,7 +39,7 @@ final class Census {
     private final Catalog catalog;
     private final Map<String, Queries.Survey> surveys;
     private final Map<Integer, Map<String, CopyReport>> reports = new HashMap<>();
-    private final Map<BufferName, Long> fills = new HashMap<>();
+    private final Fills fills = new Fills();
     private final List<Enrolment> members;
 
     private Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
@@ -52,7 +50,7 @@ final class Census {
             survey.copies()
                     .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
                             .put(server, copy));
-            survey.fills().forEach(fill -> fills.put(new BufferName(fill.deployment(), fill.buffer()), fill.items()));
+            survey.fills().forEach(fills::add);
         });
     }
 
@@ -208,8 +206,7 @@ final class Census {
                             alike.nodes(), server, catalog.copies(shard), region, shard, count));
         });
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
-                .map(buffer -> new Status.BufferStatus(
-                        buffer.name(), fills.get(new BufferName(layout.id(), buffer.name())), buffer.capacity()));
+                .map(buffer -> new Status.BufferStatus(buffer.name(), fills.of(layout, buffer), buffer.capacity()));
         return new Status.ConnectorStatus(
                 deployment.name(), deployment.stage().word(), ports, fragments.toList(), buffers.toList());
     }

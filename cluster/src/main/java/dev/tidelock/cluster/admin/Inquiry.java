@@ -14,14 +14,16 @@ import dev.tidelock.engine.Explanation;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One run of {@code why}: follows causes from a port up its region's tree, and on through full and empty buffers. */
 final class Inquiry {
@@ -34,6 +36,7 @@ final class Inquiry {
     private final Catalog catalog;
     private final Deployment deployment;
     private final Layout layout;
+    private final Map<String, Layout.BufferPlace> buffers = new HashMap<>();
     private final Calls calls;
     private final LeaderCalls leaderCalls;
     private final Leaders leaders;
@@ -42,6 +45,7 @@ final class Inquiry {
         this.catalog = catalog;
         this.deployment = deployment;
         this.layout = deployment.layout();
+        layout.buffers().forEach(buffer -> buffers.put(buffer.name(), buffer));
         this.calls = calls;
         this.leaderCalls = leaderCalls;
         this.leaders = leaders;
@@ -58,26 +62,29 @@ final class Inquiry {
                     + deployment.stage().word();
             return List.of(new Why.Cause("structure", deployment.name(), null, text));
         }
+        EndAt start = new EndAt(at.place(), at.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port);
         Set<Explanation.Cause> causes = new LinkedHashSet<>();
-        Set<EndAt> asked = new HashSet<>();
-        Deadline deadline = Deadline.after(PATIENCE);
-        List<EndAt> wave =
-                List.of(new EndAt(at.place(), at.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port));
-        while (!wave.isEmpty() && !deadline.passed()) {
-            asked.addAll(wave);
-            List<Explanation.Cause> found = calls.all(wave, this::explain).stream()
+        Set<EndAt> reached = new HashSet<>(Set.of(start));
+        List<EndAt> open = new ArrayList<>(List.of(start));
+        for (Deadline deadline = Deadline.after(PATIENCE); !open.isEmpty() && !deadline.passed(); ) {
+            List<EndAt> wave = open.subList(0, Math.min(open.size(), BUFFERS_AT_ONCE));
+            List<Explanation.Cause> found = calls.all(List.copyOf(wave), this::explain).stream()
                     .flatMap(List::stream)
                     .toList();
+            wave.clear();
             causes.addAll(found);
-            wave = found.stream()
+            found.stream()
                     .flatMap(cause -> farEnd(cause).stream())
-                    .filter(end -> !asked.contains(end))
-                    .distinct()
-                    .limit(BUFFERS_AT_ONCE)
-                    .toList();
+                    .filter(reached::add)
+                    .forEach(open::add);
         }
-        Census census = Census.take(catalog, calls, copiesOfUnreachable(causes), false);
-        return causes.stream().map(cause -> word(cause, census)).distinct().toList();
+        List<Why.Cause> worded = new ArrayList<>(word(port, causes, reached));
+        if (!open.isEmpty()) {
+            String text =
+                    "there may be more causes, behind buffer " + open.getFirst().name();
+            worded.add(new Why.Cause("incomplete", open.getFirst().name(), null, text));
+        }
+        return worded;
     }
 
     /** Asks at the end's own shard, and then at each shard that sees more of its region. */
@@ -102,57 +109,37 @@ final class Inquiry {
     private Optional<EndAt> farEnd(Explanation.Cause cause) {
         Optional<Layout.BufferPlace> named = buffer(cause.name());
         return switch (cause.kind()) {
-            case BUFFER_FULL -> named.map(buffer -> new EndAt(buffer.reader(), End.Kind.POP, buffer.name()));
+            case BUFFER_FULL, OVER_LIMIT ->
+                named.map(buffer -> new EndAt(buffer.reader(), End.Kind.POP, buffer.name()));
             case BUFFER_EMPTY -> named.map(buffer -> new EndAt(buffer.writer(), End.Kind.PUSH, buffer.name()));
             default -> Optional.empty();
         };
     }
 
     private Optional<Layout.BufferPlace> buffer(String name) {
-        return layout.buffers().stream()
-                .filter(buffer -> buffer.name().equals(name))
-                .findFirst();
+        return Optional.ofNullable(buffers.get(name));
     }
 
-    private Set<String> copiesOfUnreachable(Set<Explanation.Cause> causes) {
-        return causes.stream()
+    /** A shard that sees an end through its offers knows that it is not ready, and only the end's own shard knows why. */
+    private List<Why.Cause> word(String port, Set<Explanation.Cause> causes, Set<EndAt> reached) {
+        Set<Integer> unreachable = causes.stream()
                 .filter(cause -> cause.kind() == Explanation.Kind.UNREACHABLE)
-                .flatMap(cause -> catalog.copies(cause.shard()).stream())
+                .map(Explanation.Cause::shard)
                 .collect(Collectors.toSet());
-    }
-
-    private Why.Cause word(Explanation.Cause cause, Census census) {
-        String kind = cause.kind().name().toLowerCase(Locale.ROOT).replace('_', '-');
-        String name = cause.name();
-        String server = leaders.lastKnown(cause.shard());
-        Function<String, Why.Cause> saying = text -> new Why.Cause(kind, name, server, text);
-        return switch (cause.kind()) {
-            case NO_PUT -> saying.apply("no put is waiting at " + deployment.name() + "/" + name);
-            case NO_TAKE -> saying.apply("no take is waiting at " + deployment.name() + "/" + name);
-            case BUFFER_FULL -> saying.apply("buffer " + name + " is full");
-            case BUFFER_EMPTY -> saying.apply("buffer " + name + " is empty");
-            case IN_DOUBT -> saying.apply(name + " is held by a step that has not been decided");
-            case OVER_LIMIT -> saying.apply(name + " holds as many bytes as it may, until items are taken and done");
-            case STRUCTURE -> saying.apply(name);
-            case HALF_CUT_OFF ->
-                new Why.Cause(
-                        "unreachable",
-                        "shard " + cause.shard(),
-                        server,
-                        "the far half of buffer " + name + " is cut off from the near one");
-            case UNREACHABLE -> unreachable(cause.shard(), census);
-        };
-    }
-
-    private Why.Cause unreachable(int shard, Census census) {
-        List<String> silent = catalog.copies(shard).stream()
-                .filter(server -> !census.copies(shard).containsKey(server))
-                .toList();
-        String server = silent.isEmpty() ? leaders.lastKnown(shard) : silent.getFirst();
-        String text = "shard " + shard + " cannot be reached: "
-                + (silent.isEmpty()
-                        ? "its neighbours do not hear its leader, " + server
-                        : "no answer from server " + String.join(", ", silent));
-        return new Why.Cause("unreachable", "shard " + shard, server, text);
+        Set<Integer> owners = Stream.concat(
+                        causes.stream().map(Explanation.Cause::shard),
+                        reached.stream().map(end -> end.place().shard()))
+                .filter(shard -> !unreachable.contains(shard))
+                .collect(Collectors.toSet());
+        Set<String> doubted = unreachable.stream()
+                .flatMap(shard -> catalog.copies(shard).stream())
+                .collect(Collectors.toSet());
+        return new Wording(
+                        deployment,
+                        catalog,
+                        leaders,
+                        new EndCensus(layout, owners, calls, leaderCalls, ASK_PATIENCE),
+                        Census.take(catalog, calls, doubted, false))
+                .of(port, causes);
     }
 }

@@ -23,17 +23,20 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Operation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Looks inside a deployed connector, for {@code inspect} and {@code describe}. Silent shards are left out. */
+/** Looks inside a deployed connector, for {@code inspect} and {@code describe}. It names the shards that are silent. */
 final class Inspector {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final int DEFAULT_ITEMS = 20;
@@ -68,39 +71,47 @@ final class Inspector {
         });
     }
 
-    Inspect.Reply inspect(Deployment deployment, int limit) {
+    Inspect.Reply inspect(Deployment deployment, Inspect request) {
+        int limit = request.limit() == 0 ? DEFAULT_ITEMS : request.limit();
         if (limit < 0 || limit > MAX_ITEMS) {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST, "the limit is " + limit + ", and must be 0 to " + MAX_ITEMS);
         }
         Layout layout = deployment.layout();
-        Map<Integer, Queries.Ends> parts = ends(layout);
-        Map<EndReport, Integer> filled = new HashMap<>();
-        parts.forEach((shard, part) -> part.all().stream()
-                .filter(end -> end.kind() == End.Kind.POP && end.waiting() > 0)
-                .forEach(end -> filled.put(end, shard)));
-        Map<EndReport, Queries.Items> items = calls.answers(filled.keySet(), end -> {
-            int shard = filled.getOrDefault(end, -1);
-            var request = new Queries.ItemsOf(
-                    new Queries.PartOf(shard, layout.id()), end.name(), limit == 0 ? DEFAULT_ITEMS : limit);
-            return leaderCalls.call(shard, Queries.ITEMS, request, PATIENCE);
-        });
-        List<Inspect.BufferContent> buffers = all(parts)
-                .filter(end -> end.kind() == End.Kind.POP)
-                .map(end -> content(end, items.getOrDefault(end, new Queries.Items(List.of()))))
+        EndCensus ends = ends(layout);
+        List<Layout.BufferPlace> filled = layout.buffers().stream()
+                .filter(buffer -> ends.get(End.Kind.POP, buffer.name()) instanceof EndReport end && end.waiting() > 0)
                 .toList();
+        Map<Layout.BufferPlace, Queries.Items> items = calls.answers(filled, buffer -> {
+            int shard = buffer.reader().shard();
+            var question = new Queries.ItemsOf(new Queries.PartOf(shard, layout.id()), buffer.name(), limit);
+            return leaderCalls.call(shard, Queries.ITEMS, question, PATIENCE);
+        });
+        List<Inspect.BufferContent> buffers = layout.buffers().stream()
+                .map(buffer -> new Inspect.BufferContent(
+                        buffer.name(),
+                        ends.fill(buffer.name()),
+                        buffer.capacity(),
+                        items.getOrDefault(buffer, new Queries.Items(List.of())).all().stream()
+                                .map(item -> shown(item, request.asText()))
+                                .toList()))
+                .toList();
+        Stream<Integer> withoutItems = filled.stream()
+                .filter(buffer -> !items.containsKey(buffer))
+                .map(buffer -> buffer.reader().shard());
         return new Inspect.Reply(
                 deployment.name(),
-                buffers.stream().filter(buffer -> !holdsDeadLetters(buffer)).toList(),
-                deadLetters(buffers.stream().filter(Inspector::holdsDeadLetters).toList()),
-                all(parts)
+                buffers.stream()
+                        .filter(buffer -> !holdsDeadLetters(buffer.name()))
+                        .toList(),
+                deadLetters(buffers.stream()
+                        .filter(buffer -> holdsDeadLetters(buffer.name()))
+                        .toList()),
+                ends.all().stream()
                         .filter(end -> end.kind().port())
                         .map(Inspector::clients)
                         .toList(),
-                layout.shards().stream()
-                        .filter(shard -> !parts.containsKey(shard))
-                        .map(shard -> "shard " + shard + ", last led by " + leaders.lastKnown(shard))
-                        .toList());
+                inWords(Stream.concat(ends.silent().stream(), withoutItems)));
     }
 
     Describe.Reply describe(Catalog catalog, Deployment deployment) {
@@ -114,17 +125,22 @@ final class Inspector {
                 })
                 .toList();
         Map<EndName, Integer> endNodes = endNodes(definition);
-        List<Describe.Flow> flows = all(ends(deployment.layout()))
-                .map(end -> new Describe.Flow(
+        EndCensus ends = ends(deployment.layout());
+        List<Describe.Flow> flows = new ArrayList<>();
+        for (EndReport end : ends.all()) {
+            Long waiting = end.nextItem() == null ? Long.valueOf(end.waiting()) : ends.fill(end.name());
+            if (waiting != null) {
+                flows.add(new Describe.Flow(
                         end.kind().name().toLowerCase(Locale.ROOT),
                         end.name(),
                         end.region(),
                         endNodes.getOrDefault(new EndName(end.kind(), end.name()), End.NO_NODE),
                         end.flowed(),
-                        end.waiting(),
-                        end.capacity()))
-                .toList();
-        return new Describe.Reply(deployment.name(), connector, nodes, flows);
+                        waiting,
+                        end.capacity()));
+            }
+        }
+        return new Describe.Reply(deployment.name(), connector, nodes, flows, inWords(ends.silent().stream()));
     }
 
     private Definition definition(Catalog catalog, Layout layout) {
@@ -166,33 +182,36 @@ final class Inspector {
         return nodes;
     }
 
-    private Map<Integer, Queries.Ends> ends(Layout layout) {
-        return calls.answers(
-                layout.shards(),
-                shard -> leaderCalls.call(shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), PATIENCE));
+    private EndCensus ends(Layout layout) {
+        return new EndCensus(layout, layout.shards(), calls, leaderCalls, PATIENCE);
     }
 
-    private static Stream<EndReport> all(Map<Integer, Queries.Ends> parts) {
-        return parts.values().stream().flatMap(part -> part.all().stream());
+    private List<String> inWords(Stream<Integer> silentShards) {
+        return silentShards
+                .distinct()
+                .map(shard -> "shard " + shard + ", last led by " + leaders.lastKnown(shard))
+                .toList();
     }
 
-    private static Inspect.BufferContent content(EndReport end, Queries.Items items) {
-        return new Inspect.BufferContent(
-                end.name(),
-                end.waiting(),
-                end.capacity(),
-                items.all().stream().map(Inspect.Item::new).toList());
+    private static Inspect.Item shown(Queries.Item item, boolean asText) {
+        return new Inspect.Item(asText ? Json.write(item.json()).toStringUtf8() : item.json(), item.opaque());
     }
 
-    private static boolean holdsDeadLetters(Inspect.BufferContent buffer) {
-        return buffer.name().contains("->" + Connector.DEAD_LETTER);
+    private static boolean holdsDeadLetters(String buffer) {
+        return buffer.contains("->" + Connector.DEAD_LETTER);
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */
     private static Inspect.BufferContent deadLetters(List<Inspect.BufferContent> buffers) {
+        List<Long> fills = buffers.stream()
+                .map(Inspect.BufferContent::fill)
+                .filter(Objects::nonNull)
+                .toList();
         return new Inspect.BufferContent(
                 Connector.DEAD_LETTER,
-                buffers.stream().mapToLong(Inspect.BufferContent::fill).sum(),
+                fills.size() < buffers.size()
+                        ? null
+                        : fills.stream().mapToLong(Long::longValue).sum(),
                 (int) Math.min(
                         Integer.MAX_VALUE,
                         buffers.stream()
@@ -208,7 +227,12 @@ final class Inspector {
                 port.operation(),
                 end.clients().stream()
                         .map(client -> new Inspect.Client(
-                                client.client(), client.done(), client.nextSeq(), client.waiting(), client.keptBytes()))
+                                client.client(),
+                                client.done(),
+                                client.nextSeq(),
+                                client.waiting(),
+                                client.missingSeq(),
+                                client.keptBytes()))
                         .toList());
     }
 }

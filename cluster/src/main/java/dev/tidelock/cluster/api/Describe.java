@@ -6,8 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks for all that a picture of a deployed connector needs. */
 public record Describe(String connector) {
-    /** {@code nodes} has one entry for each node of {@code connector}, in the same order. */
-    public record Reply(String name, Connector connector, List<Node> nodes, List<Flow> ends) {}
+    /**
+     * The picture.
+     *
+     * @param nodes one for each node of {@code connector}, in the same order
+     * @param unreachable in words, the parts that did not answer; their ends are left out, and so are the ends of a
+     *     buffer that has a half there
+     */
+    public record Reply(
+            String name, Connector connector, List<Node> nodes, List<Flow> ends, List<String> unreachable) {}
 
     /** Where a node runs. Region and shard are -1 for a node that no fragment needs. */
     public record Node(

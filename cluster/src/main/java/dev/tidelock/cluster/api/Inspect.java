@@ -1,15 +1,18 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists what a connector holds.
  *
  * @param limit the most items to show of each buffer; 0 for the default
+ * @param asText gives each value as a string with its JSON text, which no parser on the way can alter
  */
-public record Inspect(String connector, int limit) {
-    /** {@code unreachable} names, in words, the parts that are left out because they did not answer. */
+public record Inspect(String connector, int limit, boolean asText) {
+    /** {@code unreachable} names, in words, the parts that did not answer. Their ports are left out. */
     public record Reply(
             String connector,
             List<BufferContent> buffers,
@@ -17,15 +20,21 @@ public record Inspect(String connector, int limit) {
             List<PortClients> ports,
             List<String> unreachable) {}
 
-    /** A buffer and its oldest items. */
-    public record BufferContent(String name, long fill, int capacity, List<Item> items) {}
+    /** A buffer and its oldest items. {@code fill} is null if a shard that may hold some did not answer. */
+    public record BufferContent(String name, @Nullable Long fill, int capacity, List<Item> items) {}
 
-    /** {@code value} is JSON text, and is written as it stands. */
-    public record Item(@JsonRawValue String value) {}
+    /** {@code value} is JSON text, and is written as it stands. Opaque bytes are {@code {"base64": "…"}}. */
+    public record Item(
+            @JsonRawValue String value,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean opaque) {}
 
     /** The clients that a port remembers. */
     public record PortClients(String name, String operation, List<Client> clients) {}
 
-    /** Outcomes are kept for {@code done < seq < nextSeq}. */
-    public record Client(String client, long done, long nextSeq, int waiting, long keptBytes) {}
+    /**
+     * Outcomes are kept for {@code done < seq < nextSeq}.
+     *
+     * @param missingSeq the operation that has not arrived although later ones wait for it, or 0
+     */
+    public record Client(String client, long done, long nextSeq, int waiting, long missingSeq, long keptBytes) {}
 }

@@ -2,9 +2,11 @@ package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -17,8 +19,10 @@ import java.util.function.ToLongFunction;
 /** This server's figures for monitoring. Engines are sampled on their own threads, so that reading never waits. */
 public final class Gauges {
     private static final double NANOS_PER_SECOND = 1e9;
+    /** An engine that is not sampled for so long has no gauges, since its old figures would pass for new ones. */
+    private static final Duration SAMPLE_LIFE = Duration.ofSeconds(10);
 
-    private record Sample(long term, Map<String, Long> counters, List<PartReport> parts) {}
+    private record Sample(long term, Map<String, Long> counters, List<PartReport> parts, Deadline expiry) {}
 
     private final Copies copies;
     private final Tally tally;
@@ -46,7 +50,7 @@ public final class Gauges {
     }
 
     private void record(EngineHost host, Admin admin) {
-        Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.report());
+        Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.report(), Deadline.after(SAMPLE_LIFE));
         Sample before = samples.put(host.shard(), now);
         Map<String, Long> earlier = before != null && before.term() == now.term() ? before.counters() : Map.of();
         now.counters()
@@ -91,6 +95,7 @@ public final class Gauges {
     private void addConnectors(List<Reading> all) {
         Map<String, List<PartReport>> connectors = new TreeMap<>();
         samples.values().stream()
+                .filter(sample -> !sample.expiry().passed())
                 .flatMap(sample -> sample.parts().stream())
                 .filter(part -> !part.frozen())
                 .forEach(part -> connectors
@@ -101,10 +106,17 @@ public final class Gauges {
             Predicate<End.Kind> reading = kind -> kind == End.Kind.POP;
             long inDoubt = parts.stream().mapToLong(PartReport::inDoubt).sum();
             long items = sum(parts, reading, PartReport.EndReport::waiting);
+            long crossing =
+                    sum(parts, kind -> kind == End.Kind.PUSH, end -> end.nextItem() == null ? 0 : end.waiting());
             long places = sum(parts, reading, PartReport.EndReport::capacity);
             long waiting = sum(parts, End.Kind::port, PartReport.EndReport::waiting);
             all.add(gauge("in_doubt_rounds", "Prepared rounds that wait for a decision", labels, inDoubt));
             all.add(gauge("buffer_items", "Items in the buffers read here", labels, items));
+            all.add(gauge(
+                    "buffer_items_crossing",
+                    "Items written here that the reader's shard has not confirmed",
+                    labels,
+                    crossing));
             all.add(gauge("buffer_capacity", "Places in the buffers read here", labels, places));
             all.add(gauge("waiting_operations", "Puts and takes that wait for a step", labels, waiting));
         });

@@ -11,9 +11,12 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,17 +36,37 @@ public final class Queries {
     /** Asks for a buffer's oldest items. */
     public record ItemsOf(PartOf part, String buffer, int limit) {}
 
-    /** JSON texts: as many as fit in about a megabyte, and at least one. */
-    public record Items(List<String> all) {}
+    /** As many as fit in about a megabyte, and at least one. */
+    public record Items(List<Item> all) {}
+
+    /** JSON text as it was sent, or opaque bytes as {@code {"base64": "…"}}. */
+    public record Item(String json, boolean opaque) {}
 
     /** Asks the shard of {@code part} about an end that lies at {@code place}. */
     public record WhyOf(PartOf part, Layout.Place place, End.Kind kind, String name) {}
 
-    /** A server's copies, and the buffers that are read at the shards it leads. */
+    /** A server's copies, and the buffers at the shards it leads. */
     public record Survey(List<CopyReport> copies, List<Fill> fills) {}
 
-    /** How many items a buffer holds. */
-    public record Fill(long deployment, String buffer, long items) {}
+    /**
+     * The items in a whole buffer, or in one half of a split one.
+     *
+     * @param nextItem as in {@link PartReport.EndReport}
+     */
+    public record Fill(
+            long deployment,
+            String buffer,
+            boolean writing,
+            long items,
+            @Nullable Long nextItem) {
+        /** The fills that a part's ends report. */
+        public static Stream<Fill> of(long deployment, List<PartReport.EndReport> ends) {
+            return ends.stream()
+                    .filter(end -> end.kind() == End.Kind.POP || end.nextItem() != null)
+                    .map(end -> new Fill(
+                            deployment, end.name(), end.kind() == End.Kind.PUSH, end.waiting(), end.nextItem()));
+        }
+    }
 
     public static final Method<PartOf, Ends> ENDS = new Method<>("ends", PartOf.class, Ends.class);
     public static final Method<ItemsOf, Items> ITEMS = new Method<>("items", ItemsOf.class, Items.class);
@@ -103,18 +126,21 @@ public final class Queries {
     private List<Fill> fills(int shard) {
         List<PartReport> parts = look(shard, FILL_PATIENCE, (admin, done) -> done.complete(admin.report()));
         return parts.stream()
-                .flatMap(part -> part.ends().stream()
-                        .filter(end -> end.kind() == End.Kind.POP)
-                        .map(end -> new Fill(part.deployment(), end.name(), end.waiting())))
+                .flatMap(part -> Fill.of(part.deployment(), part.ends()))
                 .toList();
     }
 
     private static Items texts(List<Value> values) {
-        List<String> texts = new ArrayList<>();
+        List<Item> texts = new ArrayList<>();
         long bytes = 0;
         for (int i = 0; i < values.size() && bytes < ITEM_BYTES; i++) {
-            texts.add(values.get(i).toString());
-            bytes += texts.getLast().length();
+            Value value = values.get(i);
+            String json = value.opaque()
+                    ? "{\"base64\":\""
+                            + Base64.getEncoder().encodeToString(value.bytes().toByteArray()) + "\"}"
+                    : value.toString();
+            texts.add(new Item(json, value.opaque()));
+            bytes += json.length();
         }
         return new Items(texts);
     }

@@ -105,8 +105,14 @@ public final class Taps {
         if (value == null) {
             return null;
         }
-        return value.opaque() || value.size() <= VALUE_BYTES
-                ? value.toString()
-                : value.bytes().substring(0, VALUE_BYTES).toStringUtf8() + "...";
+        if (value.opaque() || value.size() <= VALUE_BYTES) {
+            return value.toString();
+        }
+        int end = VALUE_BYTES;
+        // A cut inside a character would show another one.
+        while (end > 0 && (value.bytes().byteAt(end) & 0xC0) == 0x80) {
+            end--;
+        }
+        return value.bytes().substring(0, end).toStringUtf8() + "... (" + value.size() + " bytes in all)";
     }
 }

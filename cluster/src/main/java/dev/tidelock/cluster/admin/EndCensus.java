@@ -1,0 +1,79 @@
+package dev.tidelock.cluster.admin;
+
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.engine.PartReport.EndReport;
+import dev.tidelock.model.End;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The ends of one deployment, as the shards that own them report them. */
+final class EndCensus {
+    private record EndName(End.Kind kind, String name) {}
+
+    private final Layout layout;
+    private final Map<EndName, EndReport> ends = new LinkedHashMap<>();
+    private final Map<String, Layout.BufferPlace> buffers = new LinkedHashMap<>();
+    private final Fills fills = new Fills();
+    private final Set<Integer> silent;
+
+    EndCensus(Layout layout, Collection<Integer> shards, Calls calls, LeaderCalls leaders, Duration patience) {
+        this.layout = layout;
+        layout.buffers().forEach(buffer -> buffers.put(buffer.name(), buffer));
+        silent = new TreeSet<>(shards);
+        calls.answers(
+                        shards,
+                        shard -> leaders.call(shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), patience))
+                .forEach((shard, part) -> {
+                    silent.remove(shard);
+                    part.all().forEach(end -> ends.put(new EndName(end.kind(), end.name()), end));
+                    Queries.Fill.of(layout.id(), part.all()).forEach(fills::add);
+                });
+        // A shard that has yet to install its part answers with no ends.
+        Stream.concat(
+                        layout.ports().entrySet().stream()
+                                .filter(port -> port(port.getKey()) == null)
+                                .map(port -> port.getValue().place().shard()),
+                        layout.buffers().stream()
+                                .filter(buffer -> get(End.Kind.POP, buffer.name()) == null)
+                                .map(buffer -> buffer.reader().shard()))
+                .filter(shards::contains)
+                .forEach(silent::add);
+    }
+
+    Collection<EndReport> all() {
+        return ends.values();
+    }
+
+    @Nullable
+    EndReport get(End.Kind kind, String name) {
+        return ends.get(new EndName(kind, name));
+    }
+
+    @Nullable
+    EndReport port(String name) {
+        EndReport put = get(End.Kind.PUT, name);
+        return put != null ? put : get(End.Kind.TAKE, name);
+    }
+
+    /** Null if it is not known. */
+    @Nullable
+    Long fill(String buffer) {
+        Layout.BufferPlace place = buffers.get(buffer);
+        return place == null ? null : fills.of(layout, place);
+    }
+
+    /** The shards that were asked and did not report their ends. */
+    List<Integer> silent() {
+        return List.copyOf(silent);
+    }
+}

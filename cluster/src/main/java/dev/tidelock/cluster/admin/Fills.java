@@ -1,0 +1,37 @@
+package dev.tidelock.cluster.admin;
+
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.shard.Queries.Fill;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How many items buffers hold, from what their shards said. */
+final class Fills {
+    private record Side(long deployment, String buffer, boolean writing) {}
+
+    private final Map<Side, Fill> sides = new HashMap<>();
+
+    void add(Fill fill) {
+        sides.put(new Side(fill.deployment(), fill.buffer(), fill.writing()), fill);
+    }
+
+    /** Counts the items that have yet to cross a split buffer too. Null if a shard that may hold some did not answer. */
+    @Nullable
+    Long of(Layout layout, Layout.BufferPlace buffer) {
+        Fill reading = sides.get(new Side(layout.id(), buffer.name(), false));
+        if (reading == null) {
+            return null;
+        }
+        if (reading.nextItem() == null) {
+            return reading.items();
+        }
+        Fill writing = sides.get(new Side(layout.id(), buffer.name(), true));
+        if (writing == null || writing.nextItem() == null) {
+            return null;
+        }
+        // The halves answer at different instants, and the writing one keeps an item until it hears that it is saved.
+        long crossing = Math.clamp(writing.nextItem() - reading.nextItem(), 0, writing.items());
+        return Math.min(reading.items() + crossing, buffer.capacity());
+    }
+}

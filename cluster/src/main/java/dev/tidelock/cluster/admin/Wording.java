@@ -1,0 +1,149 @@
+package dev.tidelock.cluster.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.cluster.api.Why;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.PartReport.ClientReport;
+import dev.tidelock.engine.PartReport.EndReport;
+import dev.tidelock.model.End;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the causes that an {@link Inquiry} found into words, made exact by what the ends and servers say of themselves.
+ *
+ * @param census of the copies of the shards that could not be reached
+ */
+record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensus ends, Census census) {
+    private static final int CLIENTS_NAMED = 10;
+
+    List<Why.Cause> of(String port, Collection<Explanation.Cause> causes) {
+        int shard =
+                requireNonNull(deployment.layout().ports().get(port)).place().shard();
+        List<Why.Cause> worded = new ArrayList<>(heldBack(port, shard, true));
+        for (Explanation.Cause cause : causes) {
+            List<Why.Cause> exact = switch (cause.kind()) {
+                // The sink of a lossy looks held while it cannot tell whether a take waits.
+                case NO_PUT, NO_TAKE, OVER_LIMIT, IN_DOUBT -> heldBack(cause, port);
+                case BUFFER_FULL ->
+                    isOverLimit(cause.name()) ? List.of(overLimit(cause.name(), cause.shard())) : List.of();
+                default -> List.of();
+            };
+            worded.addAll(exact.isEmpty() ? List.of(word(cause)) : exact);
+        }
+        return worded.stream().distinct().toList();
+    }
+
+    private List<Why.Cause> heldBack(Explanation.Cause cause, String askedPort) {
+        return heldBack(cause.name(), cause.shard(), cause.name().equals(askedPort));
+    }
+
+    /**
+     * What keeps the requests at a port from counting.
+     *
+     * @param namesClients only at the port that was asked about, since the right to ask covers no other
+     */
+    private List<Why.Cause> heldBack(String port, int shard, boolean namesClients) {
+        EndReport end = ends.port(port);
+        if (end == null) {
+            return List.of();
+        }
+        List<ClientReport> early =
+                end.clients().stream().filter(client -> client.missingSeq() > 0).toList();
+        String operation = end.kind() == End.Kind.PUT ? "put" : "take";
+        List<String> texts = new ArrayList<>(early.stream()
+                .limit(namesClients ? CLIENTS_NAMED : 0)
+                .map(client -> "a %s of client %s at %s waits for its seq %d, which has not arrived"
+                        .formatted(operation, client.client(), place(port), client.missingSeq()))
+                .toList());
+        if (texts.size() < early.size()) {
+            int rest = early.size() - texts.size();
+            texts.add("a %s of %d %s%s at %s waits for an earlier seq, which has not arrived"
+                    .formatted(
+                            operation,
+                            rest,
+                            texts.isEmpty() ? "" : "more ",
+                            rest == 1 ? "client" : "clients",
+                            place(port)));
+        }
+        return Stream.concat(
+                        texts.stream().map(text -> new Why.Cause("earlier-seq", port, leaders.lastKnown(shard), text)),
+                        end.overLimit() ? Stream.of(overLimit(port, shard)) : Stream.empty())
+                .toList();
+    }
+
+    /** The reading half of a split buffer that is over its limit grants no credit, so the writing half looks full. */
+    private boolean isOverLimit(String buffer) {
+        return isOverLimit(ends.get(End.Kind.PUSH, buffer)) || isOverLimit(ends.get(End.Kind.POP, buffer));
+    }
+
+    private static boolean isOverLimit(@Nullable EndReport end) {
+        return end != null && end.overLimit();
+    }
+
+    private Why.Cause overLimit(String name, int shard) {
+        String text = deployment.layout().ports().containsKey(name)
+                ? "a client of " + place(name) + " keeps as many bytes as it may, and takes no more until it says done"
+                : "buffer " + name + " holds as many bytes as it may, until items are taken";
+        return new Why.Cause("over-limit", name, leaders.lastKnown(shard), text);
+    }
+
+    private String place(String port) {
+        return deployment.name() + "/" + port;
+    }
+
+    private Why.Cause word(Explanation.Cause cause) {
+        String kind = cause.kind().name().toLowerCase(Locale.ROOT).replace('_', '-');
+        String name = cause.name();
+        String server = leaders.lastKnown(cause.shard());
+        Function<String, Why.Cause> saying = text -> new Why.Cause(kind, name, server, text);
+        return switch (cause.kind()) {
+            case NO_PUT -> saying.apply("no put is waiting at " + place(name));
+            case NO_TAKE -> saying.apply("no take is waiting at " + place(name));
+            case BUFFER_FULL -> saying.apply("buffer " + name + " is full");
+            case BUFFER_EMPTY -> saying.apply("buffer " + name + " is empty");
+            case IN_DOUBT -> saying.apply(name + " is held by a step that has not been decided");
+            case OVER_LIMIT -> overLimit(name, cause.shard());
+            case STRUCTURE -> saying.apply(name);
+            case HALF_CUT_OFF ->
+                new Why.Cause(
+                        "unreachable",
+                        "shard " + cause.shard(),
+                        server,
+                        "the far half of buffer " + name + " is cut off from the near one");
+            case UNREACHABLE -> unreachable(cause.shard());
+        };
+    }
+
+    /** A silent follower is no cause while the shard has a leader and a majority. */
+    private Why.Cause unreachable(int shard) {
+        List<String> copies = catalog.copies(shard);
+        List<String> silent = copies.stream()
+                .filter(server -> !census.copies(shard).containsKey(server))
+                .toList();
+        String leader = census.leader(shard).orElse(null);
+        String server;
+        String reason;
+        if (leader != null && 2 * silent.size() < copies.size()) {
+            server = leader;
+            reason = "its neighbours do not hear its leader, " + leader;
+        } else if (silent.isEmpty()) {
+            server = leaders.lastKnown(shard);
+            reason = "its copies have yet to elect a leader";
+        } else {
+            server = silent.getFirst();
+            reason = "no answer from server " + String.join(", ", silent);
+        }
+        return new Why.Cause(
+                "unreachable", "shard " + shard, server, "shard " + shard + " cannot be reached: " + reason);
+    }
+}
