@@ -24,6 +24,8 @@ public record GroupStatus(
     public enum Role {
         /** Started, but takes no part until the other copies have said how far the log goes. */
         ASKING,
+        /** No copy has the group's data whole. It goes on once the files are back, or by {@link Group#forceMembers}. */
+        STRANDED,
         /** Accepts records, but may have forgotten some, and so cannot lead yet. */
         CATCHING_UP,
         FOLLOWER,

@@ -1,16 +1,18 @@
 package dev.tidelock.replication;
 
 import dev.tidelock.replication.raft.RaftReplication;
+import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** One server's copies of Raft groups. The methods here block on the disk, but never on another server. */
 public interface Replication extends AutoCloseable {
     /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
     static Replication start(Transport transport, Path directory, ReplicationOptions options) throws IOException {
-        return new RaftReplication(transport, directory, options);
+        return new RaftReplication(transport, Disk.LOCAL, directory, options);
     }
 
     /**
@@ -24,8 +26,15 @@ public interface Replication extends AutoCloseable {
      * @param members ids of the servers believed to hold copies. What the logs say takes precedence. A copy that is
      *     about to be added passes the present members, with or without itself.
      * @param machine empty; it is restored from the copy's snapshot and log
+     * @param hadRecords whether the group may have held records before. While it says so on any member, copies that are
+     *     all empty do not form a new group. It must not block.
      */
-    Group startGroup(String groupId, Collection<String> members, StateMachine machine);
+    Group startGroup(String groupId, Collection<String> members, StateMachine machine, BooleanSupplier hadRecords);
+
+    /** Starts a copy of a group of which nothing is known but what its copies hold. */
+    default Group startGroup(String groupId, Collection<String> members, StateMachine machine) {
+        return startGroup(groupId, members, machine, () -> false);
+    }
 
     /** The groups that have a folder here, running or not. */
     Set<String> storedGroups();

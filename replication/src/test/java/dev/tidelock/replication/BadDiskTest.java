@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +32,7 @@ class BadDiskTest extends ClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".log", "state", "_meta"})
+    @ValueSource(strings = {".log", "state", "label"})
     void aCopyWithDamagedFilesCatchesUp(String ending) throws IOException {
         cluster.start("a", "b", "c");
         commitSlowly(40);
@@ -44,7 +45,7 @@ class BadDiskTest extends ClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".log", "state", "_meta"})
+    @ValueSource(strings = {".log", "state", "label"})
     void aCopyWithMissingFilesCatchesUp(String ending) throws IOException {
         cluster.start("a", "b", "c");
         commitSlowly(60);
@@ -88,6 +89,67 @@ class BadDiskTest extends ClusterTest {
         eventually(() -> assertThat(group.status().waitingFor()).startsWith("an operator"));
         assertThat(group.forceMembers(List.of("a"))).succeedsWithin(PATIENCE);
         assertThat(cluster.leader().ledger().numbers()).containsExactly(0L);
+    }
+
+    private void assertStranded() {
+        eventually(() -> assertThat(cluster.servers())
+                .allMatch(server -> server.group().status().role() == GroupStatus.Role.STRANDED));
+        assertThat(cluster.leaders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"state", "label"})
+    void copiesThatAreAllDamagedWaitThroughRestartsUntilOneHasItsFilesBack(String ending) throws IOException {
+        cluster.start("a", "b", "c");
+        commitSlowly(60);
+        cluster.assertAllAgree();
+        cluster.kill("a", "b", "c");
+        cluster.backUp("b");
+        for (String server : TestCluster.ABC) {
+            damage(server, ending);
+        }
+        for (int start = 0; start < 2; start++) {
+            cluster.start("a", "b", "c");
+            assertStranded();
+            cluster.kill("a", "b", "c");
+        }
+        cluster.rollBack("b");
+        cluster.start("a", "b", "c");
+        cluster.assertAllAgree();
+        eventually(() -> assertThat(cluster.folder("a").resolve("incomplete")).doesNotExist());
+    }
+
+    @Test
+    void aGroupThatHadRecordsIsFoundedAgainOnlyByAnOperator() throws IOException {
+        cluster.knownToHaveHadRecords = true;
+        cluster.start("a", "b", "c");
+        assertStranded();
+        cluster.servers().stream()
+                .map(server -> server.group().forceMembers(TestCluster.ABC))
+                .toList()
+                .forEach(forced -> assertThat(forced).succeedsWithin(PATIENCE));
+        cluster.commit(1);
+        cluster.assertAllAgree();
+    }
+
+    @Test
+    void strayFilesOnEveryServerAreLeftAlone() throws IOException {
+        cluster.start("a", "b", "c");
+        commitSlowly(60);
+        cluster.assertAllAgree();
+        cluster.kill("a", "b", "c");
+        List<Path> strays = TestCluster.ABC.stream()
+                .flatMap(server -> Stream.of(
+                                "snapshots/snapshot_40.bak", "snapshots/snapshot_999", "log/segment-1 (copy).log")
+                        .map(cluster.folder(server).resolve("data")::resolve))
+                .toList();
+        for (Path stray : strays) {
+            Files.writeString(stray, "x".repeat(100));
+        }
+        cluster.start("a", "b", "c");
+        commitSlowly(20);
+        cluster.assertAllAgree();
+        assertThat(strays).allMatch(Files::exists);
     }
 
     @Test

@@ -78,7 +78,7 @@ final class Benchmark {
             for (Child child : benchmark.children.values()) {
                 child.process().destroyForcibly().waitFor();
             }
-            Disk.delete(benchmark.root);
+            Disk.LOCAL.delete(benchmark.root);
         }
     }
 

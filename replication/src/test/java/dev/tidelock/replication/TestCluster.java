@@ -3,6 +3,7 @@ package dev.tidelock.replication;
 import static dev.tidelock.replication.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.replication.raft.RaftReplication;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Every number whose record was reported committed, in order. */
     final List<Long> acknowledged = new ArrayList<>();
+
+    /** For servers that are not to use the real one. */
+    final Map<String, Disk> disks = new HashMap<>();
+
+    volatile boolean knownToHaveHadRecords;
 
     private final Path root;
     private final ReplicationOptions options;
@@ -64,10 +71,18 @@ final class TestCluster implements AutoCloseable {
             other.transport().setAddress(id, transport.address());
             transport.setAddress(other.id(), other.transport().address());
         }
-        var replication =
-                Replication.start(MutedTransport.of(transport, () -> id.equals(muted)), root.resolve(id), options);
+        var replication = new RaftReplication(
+                MutedTransport.of(transport, () -> id.equals(muted)),
+                disks.getOrDefault(id, Disk.LOCAL),
+                root.resolve(id),
+                options);
         var ledger = new Ledger();
-        var server = new Server(id, transport, replication, replication.startGroup(GROUP, members, ledger), ledger);
+        var server = new Server(
+                id,
+                transport,
+                replication,
+                replication.startGroup(GROUP, members, ledger, () -> knownToHaveHadRecords),
+                ledger);
         running.put(id, server);
         return server;
     }
@@ -194,13 +209,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     void wipe(String id) throws IOException {
-        Disk.delete(root.resolve(id));
+        Disk.LOCAL.delete(root.resolve(id));
     }
 
     /** Copies a stopped server's disk. */
     void backUp(String id) throws IOException {
         Path source = root.resolve(id);
-        Disk.delete(root.resolve(id + ".old"));
+        Disk.LOCAL.delete(root.resolve(id + ".old"));
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, root.resolve(id + ".old").resolve(source.relativize(path)));

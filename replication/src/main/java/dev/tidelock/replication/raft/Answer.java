@@ -10,8 +10,9 @@ import com.google.common.io.ByteStreams;
  * @param position the end of its log, all of it fsynced
  * @param members the latest in its log; if that is empty, those it was started with
  * @param change how its log came by those members
+ * @param incomplete whether it knows that it lacks records which the group once had
  */
-record Answer(long term, Position position, boolean leads, Members members, Change change) {
+record Answer(long term, Position position, boolean leads, Members members, Change change, boolean incomplete) {
     /** The entry that last changed the members, and who they were before it. */
     record Change(Position position, Members before) {
         /** For a log whose members have not changed since it began, or since its snapshot. */
@@ -34,6 +35,7 @@ record Answer(long term, Position position, boolean leads, Members members, Chan
         output.writeLong(change.position().term());
         output.writeLong(change.position().index());
         change.before().writeTo(output);
+        output.writeBoolean(incomplete);
         return output.toByteArray();
     }
 
@@ -44,6 +46,7 @@ record Answer(long term, Position position, boolean leads, Members members, Chan
                 new Position(input.readLong(), input.readLong()),
                 input.readBoolean(),
                 Members.readFrom(input),
-                new Change(new Position(input.readLong(), input.readLong()), Members.readFrom(input)));
+                new Change(new Position(input.readLong(), input.readLong()), Members.readFrom(input)),
+                input.readBoolean());
     }
 }

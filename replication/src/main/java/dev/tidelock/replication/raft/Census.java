@@ -44,7 +44,23 @@ final class Census {
         return servers;
     }
 
-    /** The servers whose answers are still needed. The pass is over when there are none. */
+    boolean isOver() {
+        return missing().isEmpty() && !isStranded();
+    }
+
+    /**
+     * Whether records are known to be lost, and no copy that answered can claim to have them. To go on would hide the
+     * loss, or found the group a second time.
+     */
+    boolean isStranded() {
+        return !forced
+                && answers.values().stream().anyMatch(Answer::incomplete)
+                && answers.values().stream()
+                        .allMatch(answer ->
+                                answer.incomplete() || answer.position().equals(Position.EMPTY));
+    }
+
+    /** The servers whose answers are still needed. */
     List<String> missing() {
         Answer newest = newest();
         Members members = newest.members();

@@ -35,6 +35,7 @@ final class Gate {
     private volatile Position floor = Position.EMPTY;
     private volatile long spentTerm;
     private volatile boolean open;
+    private volatile boolean stranded;
 
     // Owned by the thread that asks.
     private @Nullable Census firstPass;
@@ -89,14 +90,24 @@ final class Gate {
             });
         }
         missing = census.missing();
-        for (int left = asked.size(); left > 0 && !missing.isEmpty(); left--) {
+        for (int left = asked.size(); left > 0 && !census.isOver(); left--) {
             Reply reply = replies.take();
             if (reply.answer() != null) {
                 census.record(reply.serverId(), reply.answer());
                 missing = census.missing();
             }
         }
-        return missing.isEmpty();
+        stranded = missing.isEmpty() && census.isStranded();
+        if (stranded) {
+            // This copy's own answer may change too.
+            pass = null;
+        }
+        return census.isOver();
+    }
+
+    /** Whether all have answered, and {@linkplain Census#isStranded none has the records}. */
+    boolean isStranded() {
+        return stranded;
     }
 
     /** Call once {@link #spentTerm} is saved. */
@@ -122,6 +133,9 @@ final class Gate {
     }
 
     String waitingFor() {
+        if (stranded) {
+            return "an operator: the data of every copy is damaged or missing";
+        }
         List<String> servers = missing;
         return servers.isEmpty()
                 ? "the other copies to say how far the log goes"

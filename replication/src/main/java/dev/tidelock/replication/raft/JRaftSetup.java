@@ -31,8 +31,6 @@ public final class JRaftSetup {
 
     static final int HEARTBEATS_PER_TIMEOUT = 5;
 
-    private static final int SNAPSHOT_CHUNK_BYTES = 4 << 20;
-
     private JRaftSetup() {}
 
     /** The library reads these once, so call this before using any of its classes. */
@@ -45,8 +43,6 @@ public final class JRaftSetup {
         setIfAbsent("jraft.timer.global_scheduler_workers", "1");
         // Each thread would keep hundreds of send buffers, and the threads come and go.
         setIfAbsent("jraft.max_collector_size_per_thread", "0");
-        // It reads a chunk of a snapshot into a buffer that grows by this much, copying it each time.
-        setIfAbsent("jraft.byte_buf.size", Integer.toString(SNAPSHOT_CHUNK_BYTES));
         // It reports every retry. What an operator needs is logged by this package instead.
         setIfAbsent("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft", "error");
         setIfAbsent("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl", "off");
@@ -81,7 +77,6 @@ public final class JRaftSetup {
             raft.setDisruptorBufferSize(QUEUE_SIZE);
             raft.setDisruptorPublishEventWaitTimeoutSecs(Integer.MAX_VALUE);
             raft.setMaxAppendBufferSize(4 << 20);
-            raft.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
         }
     }
 

@@ -1,17 +1,19 @@
 package dev.tidelock.replication.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.ReplicationOptions;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.storage.DamagedException;
+import dev.tidelock.replication.storage.Disk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +25,17 @@ import org.slf4j.LoggerFactory;
 final class Keeper {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
     private static final String STARTING = "its files to be read";
+    private static final String OPERATOR = "an operator: ";
     private static final long RETRY_MILLIS = 1000;
     private static final long FREE_BYTES_TO_RESUME = 8 << 20;
 
     private final String groupId;
     private final Wire wire;
+    private final Disk disk;
     private final Path directory;
     private final ReplicationOptions options;
     private final StateMachine machine;
+    private final BooleanSupplier hadRecords;
     private final Thread thread;
     private final Semaphore alarm = new Semaphore(0);
     private volatile Run.Plan plan;
@@ -45,15 +50,19 @@ final class Keeper {
     Keeper(
             String groupId,
             Wire wire,
+            Disk disk,
             Path directory,
             ReplicationOptions options,
             List<String> members,
-            StateMachine machine) {
+            StateMachine machine,
+            BooleanSupplier hadRecords) {
         this.groupId = groupId;
         this.wire = wire;
+        this.disk = disk;
         this.directory = directory;
         this.options = options;
         this.machine = machine;
+        this.hadRecords = hadRecords;
         this.plan = new Run.Plan(members, null);
         this.thread = Thread.ofPlatform().name("raft-" + groupId).daemon().unstarted(this::keep);
     }
@@ -73,9 +82,13 @@ final class Keeper {
         return waitingFor;
     }
 
-    /** Between runs: whether the next is on its way, with nothing wrong. */
-    boolean isStarting() {
-        return waitingFor.equals(STARTING);
+    /** Between runs. */
+    Role role() {
+        String reason = waitingFor;
+        if (reason.equals(STARTING)) {
+            return Role.ASKING;
+        }
+        return reason.startsWith(OPERATOR) ? Role.STRANDED : Role.STOPPED;
     }
 
     List<String> expectedMembers() {
@@ -128,7 +141,7 @@ final class Keeper {
 
     private void report(IOException failure) {
         String reason = failure instanceof DamagedException
-                ? "an operator: " + failure.getMessage() + ", and there is no other copy"
+                ? OPERATOR + failure.getMessage() + ", and there is no other copy"
                 : "the disk of " + wire.self() + ": " + failure.getMessage();
         if (!reason.equals(waitingFor)) {
             LOG.error("The copy of {} is waiting for {}", groupId, reason);
@@ -138,29 +151,18 @@ final class Keeper {
 
     private void runOnce(Run.Plan current) throws Exception {
         if (failedBefore
-                && Files.exists(directory)
-                && Files.getFileStore(directory).getUsableSpace() < FREE_BYTES_TO_RESUME) {
+                && disk.kind(directory) != Disk.Kind.NOTHING
+                && disk.freeBytes(directory) < FREE_BYTES_TO_RESUME) {
             throw new IOException("it is full");
         }
         boolean mayDiscard = current.forced() != null || !current.members().equals(List.of(wire.self()));
-        Run started;
-        try {
-            started = start(current, mayDiscard);
-        } catch (DamagedException e) {
-            if (!mayDiscard) {
-                throw e;
-            }
-            LOG.error("{}. The copy starts empty, and will catch up from the others.", e.getMessage());
-            Store.setAside(directory);
-            started = start(current, true);
-        }
-        serve(started, current);
+        serve(start(current, mayDiscard), current);
     }
 
     private Run start(Run.Plan current, boolean repair) throws Exception {
         var health = new Health();
-        var store = new Store(directory, options.snapshotAfterBytes(), repair, health);
-        var started = new Run(groupId, wire, options, current, store, health, machine);
+        var store = new Store(disk, directory, options.snapshotAfterBytes(), repair, wire, health);
+        var started = new Run(groupId, wire, options, current, store, health, machine, hadRecords);
         try {
             emptyMachine();
             started.start();

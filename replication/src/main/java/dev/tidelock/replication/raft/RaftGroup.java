@@ -120,14 +120,7 @@ final class RaftGroup implements Group {
         return run != null
                 ? run.status()
                 : new GroupStatus(
-                        keeper.isStarting() ? GroupStatus.Role.ASKING : GroupStatus.Role.STOPPED,
-                        0,
-                        null,
-                        keeper.expectedMembers(),
-                        0,
-                        0,
-                        List.of(),
-                        keeper.waitingFor());
+                        keeper.role(), 0, null, keeper.expectedMembers(), 0, 0, List.of(), keeper.waitingFor());
     }
 
     /** Called on a network thread. */

@@ -20,6 +20,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * The library's node, with what the gate and our election timing need and its interface lacks. All reaching into its
@@ -117,11 +118,17 @@ final class RaftNode extends NodeImpl {
     }
 
     /** Waits until the whole log is fsynced, so that no entry is left out and none can vanish. */
-    Answer answer() {
+    Answer answer(Predicate<Position> incomplete) {
         Position position = position(true);
         readLock.lock();
         try {
-            return new Answer(Math.max(term(), position.term()), position, leads(), members(), lastChange());
+            return new Answer(
+                    Math.max(term(), position.term()),
+                    position,
+                    leads(),
+                    members(),
+                    lastChange(),
+                    incomplete.test(position));
         } finally {
             readLock.unlock();
         }

@@ -3,7 +3,6 @@ package dev.tidelock.replication.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.io.MoreFiles;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.ReplicationOptions;
@@ -14,9 +13,9 @@ import dev.tidelock.replication.storage.Disk;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** A server's copies, and the routing of requests to them. */
 public final class RaftReplication implements Replication {
@@ -36,6 +35,7 @@ public final class RaftReplication implements Replication {
     }
 
     private final Transport transport;
+    private final Disk disk;
     private final Path directory;
     private final ReplicationOptions options;
     private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
@@ -50,11 +50,13 @@ public final class RaftReplication implements Replication {
     private long pulseNumber;
     private long collectedMillis;
 
-    public RaftReplication(Transport transport, Path directory, ReplicationOptions options) throws IOException {
+    public RaftReplication(Transport transport, Disk disk, Path directory, ReplicationOptions options)
+            throws IOException {
         this.transport = transport;
+        this.disk = disk;
         this.directory = directory;
         this.options = options;
-        Disk.createDirectory(directory);
+        disk.ensureDirectory(directory);
         for (int channel = Wire.CONTROL_CHANNEL;
                 channel < Wire.FIRST_RECORD_CHANNEL + Wire.RECORD_CHANNELS;
                 channel++) {
@@ -92,7 +94,8 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
-    public synchronized Group startGroup(String groupId, Collection<String> members, StateMachine machine) {
+    public synchronized Group startGroup(
+            String groupId, Collection<String> members, StateMachine machine, BooleanSupplier hadRecords) {
         Path folder = folder(groupId);
         checkArgument(!members.isEmpty(), "a group needs members");
         checkState(!closed, "replication is closed");
@@ -102,7 +105,14 @@ public final class RaftReplication implements Replication {
         }
         var wire = new Wire(transport, groupId, groupsStarted++);
         var keeper = new Keeper(
-                groupId, wire, folder, options, members.stream().distinct().toList(), machine);
+                groupId,
+                wire,
+                disk,
+                folder,
+                options,
+                members.stream().distinct().toList(),
+                machine,
+                hadRecords);
         var group = new RaftGroup(groupId, wire, keeper, stopped -> groups.remove(groupId, stopped));
         groups.put(groupId, group);
         keeper.start();
@@ -117,11 +127,14 @@ public final class RaftReplication implements Replication {
     @Override
     public Set<String> storedGroups() {
         try {
-            return MoreFiles.listFiles(directory).stream()
-                    .filter(Files::isDirectory)
-                    .map(path -> path.getFileName().toString())
-                    .filter(GROUP_ID.asMatchPredicate())
-                    .collect(Collectors.toUnmodifiableSet());
+            Set<String> stored = new HashSet<>();
+            for (Path path : disk.list(directory)) {
+                String name = path.getFileName().toString();
+                if (GROUP_ID.matcher(name).matches() && disk.kind(path) == Disk.Kind.DIRECTORY) {
+                    stored.add(name);
+                }
+            }
+            return stored;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -135,7 +148,7 @@ public final class RaftReplication implements Replication {
             group.close();
         }
         try {
-            Disk.delete(folder);
+            disk.delete(folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,7 +1,6 @@
 package dev.tidelock.replication.raft;
 
 import com.alipay.sofa.jraft.core.State;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
@@ -9,8 +8,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.alipay.sofa.jraft.storage.FileService;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -82,7 +79,7 @@ final class Receiver {
     }
 
     private byte[] answer() throws IOException {
-        Answer answer = run.health.failed() ? null : node.answer();
+        Answer answer = run.health.failed() ? null : run.answer();
         if (answer == null || run.health.failed()) {
             throw refusal("has failed");
         }
@@ -98,7 +95,7 @@ final class Receiver {
             case RequestVoteRequest request -> request.getPreVote() ? preVote(from, request) : vote(request);
             case TimeoutNowRequest request -> takeOver(request, reply);
             case InstallSnapshotRequest request -> offLane(reply, () -> node.handleInstallSnapshot(request, reply));
-            case GetFileRequest request -> offLane(reply, () -> readSnapshot(from, request, reply));
+            case GetFileRequest request -> offLane(reply, () -> run.store.snapshotAdapter.serve(request));
             default -> throw refusal("got a reply where a request belongs");
         };
     }
@@ -172,14 +169,6 @@ final class Receiver {
             run.elections.voted();
         }
         return node.handleTimeoutNowRequest(request, reply);
-    }
-
-    private Message readSnapshot(String from, GetFileRequest request, Reply reply) {
-        SnapshotMeta offered = run.sender.offeredSnapshot(from);
-        if (offered != null && request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
-            run.snapshots.verifyBeforeSending(offered);
-        }
-        return FileService.getInstance().handleGetFile(request, reply);
     }
 
     private IOException refusal(String reason) {

@@ -5,13 +5,13 @@ import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.ReplicationOptions;
 import dev.tidelock.replication.StateMachine;
-import dev.tidelock.replication.storage.DamagedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +41,7 @@ final class Run {
     final Receiver receiver;
     private final Plan plan;
     private final StateMachine machine;
+    private final BooleanSupplier hadRecords;
     private volatile boolean stopping;
     private int looksWithoutMajority;
     private CompletableFuture<Void> campaign = CompletableFuture.completedFuture(null);
@@ -60,17 +61,19 @@ final class Run {
             Plan plan,
             Store store,
             Health health,
-            StateMachine machine) {
+            StateMachine machine,
+            BooleanSupplier hadRecords) {
         this.groupId = groupId;
         this.wire = wire;
         this.options = options;
         this.plan = plan;
         this.machine = machine;
+        this.hadRecords = hadRecords;
         this.store = store;
         this.health = health;
         timeoutNanos = options.electionTimeout().toNanos();
         node = new RaftNode(groupId, wire.self());
-        gate = new Gate(wire, plan.members(), plan.forced() != null, node::answer);
+        gate = new Gate(wire, plan.members(), plan.forced() != null, this::answer);
         elections = new Elections(wire.self(), timeoutNanos, wire.stalls(), health::wake);
         progress = new Progress(2 * timeoutNanos);
         snapshots = new Snapshots(node, store, health, options.snapshotAfterBytes());
@@ -97,9 +100,14 @@ final class Run {
         if (failure != null) {
             throw failure;
         }
-        if (!started || store.hasSnapshot() != snapshots.hasLoadedOne()) {
-            throw new DamagedException("the snapshot of " + groupId + " is damaged or missing");
+        if (!started) {
+            throw new IOException("Raft could not start from its files, and the log says why");
         }
+    }
+
+    Answer answer() {
+        return node.answer(position ->
+                store.files.isIncomplete() || (position.equals(Position.EMPTY) && hadRecords.getAsBoolean()));
     }
 
     /** Passes the gate, and then watches over elections until the run fails or is told to stop. */
@@ -120,6 +128,11 @@ final class Run {
         elections.start(Math.max(0, plan.members().indexOf(wire.self())));
         gate.open();
         while (!isOver()) {
+            if (store.files.isIncomplete()
+                    && mayCampaign()
+                    && store.log.lastIndex() >= gate.floor().index()) {
+                var _ = health.attempt(store.files::markComplete);
+            }
             health.sleep(watch());
         }
     }
@@ -203,7 +216,7 @@ final class Run {
         String waitingFor = null;
         List<GroupStatus.Copy> copies = List.of();
         if (!gate.isOpen()) {
-            role = Role.ASKING;
+            role = gate.isStranded() ? Role.STRANDED : Role.ASKING;
             waitingFor = gate.waitingFor();
         } else if (leadership != null) {
             role = Role.LEADER;

@@ -1,12 +1,9 @@
 package dev.tidelock.replication.raft;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
@@ -14,9 +11,7 @@ import com.google.protobuf.Message;
 import dev.tidelock.replication.Pressure;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +29,9 @@ final class Sender {
             System::nanoTime,
             Pressure::now,
             nanos -> CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run));
-    private final Map<String, SnapshotMeta> offeredSnapshots = new ConcurrentHashMap<>();
 
     Sender(Run run) {
         this.run = run;
-    }
-
-    /** The snapshot that a follower was last told to fetch. */
-    @Nullable
-    SnapshotMeta offeredSnapshot(String serverId) {
-        return offeredSnapshots.get(serverId);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback gets both outcomes.
@@ -110,15 +98,11 @@ final class Sender {
                     append.getSerializedSize(),
                     () -> run.wire.call(to, run.wire.recordChannel, request, RECORDS_TIMEOUT));
         }
-        if (request instanceof InstallSnapshotRequest install) {
-            offeredSnapshots.put(to, install.getMeta());
-        }
         if (request instanceof AppendEntriesRequest || request instanceof RequestVoteRequest) {
             // Far longer than the library allows: a late reply is still a sign of life, or still a vote.
             Duration patience = Duration.ofNanos(Elections.MAX_CANDIDACY_TIMEOUTS * run.timeoutNanos);
             return run.wire.call(to, Wire.CONTROL_CHANNEL, request, patience);
         }
-        int channel = request instanceof GetFileRequest ? Wire.SNAPSHOT_CHANNEL : Wire.CONTROL_CHANNEL;
-        return run.wire.call(to, channel, request, timeout);
+        return run.wire.call(to, Wire.CONTROL_CHANNEL, request, timeout);
     }
 }

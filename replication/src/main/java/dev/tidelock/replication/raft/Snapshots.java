@@ -8,12 +8,9 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tidelock.replication.StateMachine;
-import dev.tidelock.replication.storage.DamagedException;
 import dev.tidelock.replication.storage.SnapshotFile;
+import dev.tidelock.replication.storage.SnapshotStore;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,7 +20,6 @@ import org.slf4j.LoggerFactory;
 /** When snapshots are taken, and how they are written and read. Each one lets go of the log before the last one. */
 final class Snapshots {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
-    private static final String FILE = "state";
 
     /** Keeps snapshots a small share of what is written, and gives a copy time to fetch one and catch up. */
     private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
@@ -42,7 +38,6 @@ final class Snapshots {
     private final AtomicLong bytesSinceLast = new AtomicLong();
     private final AtomicBoolean underWay = new AtomicBoolean();
     private volatile long lastBytes;
-    private volatile boolean loaded;
 
     Snapshots(Node node, Store store, Health health, long afterBytes) {
         this.node = node;
@@ -63,16 +58,18 @@ final class Snapshots {
     void save(StateMachine.Snapshot state, SnapshotWriter writer, Closure done) {
         bytesSinceLast.set(0);
         Workers.POOL.execute(() -> {
-            Path file = Path.of(writer.getPath(), FILE);
+            SnapshotMeta meta = writer.getCurrentMeta();
+            SnapshotStore files = store.files.snapshots();
             // Not EIO, which would stop the node: the log still holds everything.
             Status status = new Status(RaftError.EAGAIN, "the snapshot was not written");
             try {
-                SnapshotFile.write(file, writer.getCurrentMeta().toByteArray(), state);
-                lastBytes = Files.size(file);
-                writer.addFile(FILE);
-                status = Status.OK();
+                // A fetch that the library gave up on may have been saved after all.
+                if (meta.getLastIncludedIndex() > files.index()) {
+                    lastBytes = files.save(meta.getLastIncludedIndex(), meta.toByteArray(), state);
+                    status = Status.OK();
+                }
             } catch (IOException e) {
-                LOG.warn("Cannot write the snapshot {}: {}", file, e.getMessage());
+                LOG.warn("Cannot write a snapshot of {}: {}", node.getGroupId(), e.toString());
             } catch (RuntimeException e) {
                 health.fail(e);
             } finally {
@@ -83,34 +80,10 @@ final class Snapshots {
 
     /** Returns the index of the last record in the snapshot. */
     long load(SnapshotReader reader, StateMachine machine) throws IOException {
-        SnapshotMeta meta = reader.load();
-        Path file = Path.of(reader.getPath(), FILE);
-        SnapshotFile.verify(file, meta.toByteArray());
-        if (store.log.firstIndex() > meta.getLastIncludedIndex() + 1) {
-            throw new DamagedException("the log that follows the snapshot " + file + " is missing");
-        }
-        try (InputStream state = SnapshotFile.open(file)) {
-            machine.restore(state);
-        }
-        lastBytes = Files.size(file);
+        SnapshotFile file = ((SnapshotAdapter.Reader) reader).file;
+        machine.restore(file.state());
+        lastBytes = file.size();
         bytesSinceLast.set(0);
-        loaded = true;
-        return meta.getLastIncludedIndex();
-    }
-
-    boolean hasLoadedOne() {
-        return loaded;
-    }
-
-    /** Fails the run if its snapshot is damaged. Otherwise a follower would fetch it, refuse it and ask again. */
-    void verifyBeforeSending(SnapshotMeta meta) {
-        Path folder = store.snapshotFolder(meta.getLastIncludedIndex());
-        try {
-            SnapshotFile.verify(folder.resolve(FILE), meta.toByteArray());
-        } catch (IOException e) {
-            if (Files.exists(folder.resolve(FILE))) {
-                health.fail(e);
-            }
-        }
+        return reader.load().getLastIncludedIndex();
     }
 }

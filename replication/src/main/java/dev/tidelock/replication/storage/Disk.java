@@ -1,113 +1,115 @@
 package dev.tidelock.replication.storage;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import java.io.EOFException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** File operations that the stores share. Changes to directories are durable when these return. */
-public final class Disk {
-    /** The JDK keeps a native buffer for each thread, as large as its largest transfer. */
-    static final int TRANSFER_BYTES = 256 << 10;
+/**
+ * The file system, as far as the stores use it. They rely on this much:
+ *
+ * <ul>
+ *   <li>A call that fails may have done all, some or none of its work. A rename does all or none.
+ *   <li>A sync that fails may drop the writes since the last one. They still read back, even in another process, and
+ *       later syncs succeed without saving them. Only writing them again helps.
+ *   <li>Names and sizes are journalled: a sync that succeeds saves them, whatever failed before.
+ *   <li>Writing bytes over the same bytes cannot damage them.
+ * </ul>
+ */
+public interface Disk {
+    Disk LOCAL = new LocalDisk();
 
-    private static final int FORMAT_VERSION = 1;
-    private static final int BLOCK_PREFIX_BYTES = 16;
-
-    private Disk() {}
-
-    public static void createDirectory(Path directory) throws IOException {
-        Path parent = directory.toAbsolutePath().getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDirectory(parent);
-            Files.createDirectories(directory);
-            syncDirectory(parent);
-        }
+    /** What a path names. */
+    enum Kind {
+        NOTHING,
+        FILE,
+        DIRECTORY
     }
 
-    public static void delete(Path path) throws IOException {
-        if (Files.exists(path)) {
-            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-            syncDirectory(path.resolveSibling("."));
-        }
+    /** An open file. It outlives its name. */
+    interface File extends Closeable {
+        long size() throws IOException;
+
+        /** Fills the buffer, or throws. */
+        void read(long position, ByteBuffer into) throws IOException;
+
+        /** Writes all of the buffer, or throws. */
+        void write(long position, ByteBuffer from) throws IOException;
+
+        void truncate(long size) throws IOException;
+
+        /** Saves the content and the size, but not the name. */
+        void sync() throws IOException;
     }
 
-    public static void syncDirectory(Path directory) throws IOException {
-        try (var channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
-    }
+    /** Throws if it cannot tell, so that a file that is out of reach never passes for a missing one. */
+    Kind kind(Path path) throws IOException;
 
-    static FileChannel open(Path file) throws IOException {
-        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-    }
+    /** Sorted. */
+    List<Path> list(Path directory) throws IOException;
 
-    static ByteBuffer read(FileChannel file, long position, int length) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(length);
-        while (buffer.position() < length) {
-            buffer.limit(Math.min(length, buffer.position() + TRANSFER_BYTES));
-            if (file.read(buffer, position + buffer.position()) < 0) {
-                throw new EOFException("a file ends early");
+    File openToRead(Path file) throws IOException;
+
+    /** Creates the file if there is none. */
+    File openToWrite(Path file) throws IOException;
+
+    void makeDirectory(Path directory) throws IOException;
+
+    /** Replaces a file of that name. */
+    void rename(Path from, Path to) throws IOException;
+
+    /** Removes a file, or a directory with all that it holds. */
+    void remove(Path path) throws IOException;
+
+    /** Saves the names in a directory. */
+    void syncDirectory(Path directory) throws IOException;
+
+    long freeBytes(Path path) throws IOException;
+
+    /** Saves the directory's name even if it exists: whoever made it may not have got that far. */
+    default void ensureDirectory(Path directory) throws IOException {
+        Path parent = parent(directory);
+        if (kind(directory) != Kind.DIRECTORY) {
+            if (kind(parent) == Kind.NOTHING) {
+                ensureDirectory(parent);
             }
+            makeDirectory(directory);
         }
-        return buffer.flip();
+        syncDirectory(parent);
     }
 
-    static void write(FileChannel file, long position, ByteBuffer buffer) throws IOException {
-        for (long at = position; buffer.hasRemaining(); ) {
-            at += file.write(buffer, at);
+    /** Removes whatever is there, durably. */
+    default void delete(Path path) throws IOException {
+        if (kind(path) != Kind.NOTHING) {
+            remove(path);
+            syncDirectory(parent(path));
         }
     }
 
-    /** Leaves the buffers' positions alone. */
-    static int checksum(ByteBuffer... buffers) {
-        var checksum = new CRC32C();
-        for (ByteBuffer buffer : buffers) {
-            checksum.update(buffer.duplicate());
+    /** Renames durably. */
+    default void move(Path from, Path to) throws IOException {
+        rename(from, to);
+        syncDirectory(parent(to));
+        if (!parent(from).equals(parent(to))) {
+            syncDirectory(parent(from));
         }
-        return (int) checksum.getValue();
     }
 
-    static int blockBytes(int contentBytes) {
-        return BLOCK_PREFIX_BYTES + contentBytes;
+    /** Gives a file new content durably. After a failure or a crash, it has the old or the new, whole. */
+    default void replace(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        try (File open = openToWrite(draft)) {
+            open.truncate(0);
+            open.write(0, ByteBuffer.wrap(content));
+            open.sync();
+        }
+        move(draft, file);
     }
 
-    /** Writes a small block that vouches for itself: checksum, kind of file, format version, length and content. */
-    static void writeBlock(FileChannel file, long position, int magic, ByteBuffer content) throws IOException {
-        ByteBuffer block = ByteBuffer.allocate(blockBytes(content.remaining()));
-        block.putInt(0).putInt(magic).putInt(FORMAT_VERSION).putInt(content.remaining());
-        block.put(content).flip();
-        write(file, position, block.putInt(0, checksum(block.slice(Integer.BYTES, block.limit() - Integer.BYTES))));
-    }
-
-    /** The content of a block, or null if it is missing or damaged. Another format is an error, not damage. */
-    static @Nullable ByteBuffer readBlock(FileChannel file, long position, int magic) throws IOException {
-        long available = Math.min(file.size() - position, TRANSFER_BYTES) - BLOCK_PREFIX_BYTES;
-        if (available < 0) {
-            return null;
-        }
-        ByteBuffer prefix = read(file, position, BLOCK_PREFIX_BYTES);
-        int checksum = prefix.getInt();
-        ByteBuffer covered = prefix.slice();
-        int foundMagic = prefix.getInt();
-        int version = prefix.getInt();
-        int length = prefix.getInt();
-        if (foundMagic != magic || length < 0 || length > available) {
-            return null;
-        }
-        ByteBuffer content = read(file, position + BLOCK_PREFIX_BYTES, length);
-        if (checksum != checksum(covered, content)) {
-            return null;
-        }
-        if (version != FORMAT_VERSION) {
-            throw new IOException("its files have format " + version + ", and this server reads " + FORMAT_VERSION);
-        }
-        return content;
+    private static Path parent(Path path) {
+        Path absolute = path.toAbsolutePath();
+        Path parent = absolute.getParent();
+        return parent == null ? absolute : parent;
     }
 }

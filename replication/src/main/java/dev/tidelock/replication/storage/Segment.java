@@ -3,12 +3,11 @@ package dev.tidelock.replication.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment implements Closeable {
     private static final int MAGIC = 0x544c4c47;
-    private static final int START = Disk.blockBytes(2 * Long.BYTES);
+    private static final int START = Blocks.size(2 * Long.BYTES);
     private static final int SALT_AT = 4;
     private static final int INDEX_AT = 12;
     private static final int TERM_AT = 20;
@@ -32,33 +31,42 @@ final class Segment implements Closeable {
     /** Marks an entry that was written only after everything before it had been fsynced. */
     private static final int AFTER_SYNC = 2;
 
-    private static final SecureRandom RANDOM = new SecureRandom();
-
     final Path path;
-    final long firstIndex;
-    private final FileChannel file;
+    private final Disk.File file;
+    private final long headIndex;
     private final long salt;
+
+    // Changed only by the scan, before the segment is shared.
+    private long firstIndex;
+    private long lastBatchIndex;
 
     // Guarded by this. Entry i lies between bounds i and i + 1.
     private long[] bounds = {START};
     private int count;
 
-    private Segment(Path path, FileChannel file, long firstIndex, long salt) {
+    /** An entry that has read back. */
+    private record Found(long position, ByteBuffer header, Entry entry) {
+        boolean beginsBatch() {
+            return (header.get(FLAGS_AT) & AFTER_SYNC) != 0;
+        }
+    }
+
+    private Segment(Path path, Disk.File file, long firstIndex, long salt) {
         this.path = path;
         this.file = file;
+        this.headIndex = firstIndex;
         this.firstIndex = firstIndex;
+        this.lastBatchIndex = firstIndex;
         this.salt = salt;
     }
 
     /** Starts a segment in a new file, or over an old one. The caller syncs the directory. */
-    static Segment create(Path path, long firstIndex) throws IOException {
-        var segment = new Segment(path, Disk.open(path), firstIndex, RANDOM.nextLong());
+    static Segment create(Disk disk, Path path, long firstIndex, long salt) throws IOException {
+        var segment = new Segment(path, disk.openToWrite(path), firstIndex, salt);
         try {
-            ByteBuffer head =
-                    ByteBuffer.allocate(2 * Long.BYTES).putLong(firstIndex).putLong(segment.salt);
-            Disk.writeBlock(segment.file, 0, MAGIC, head.flip());
+            segment.writeHead();
             // Before any entry, or a crash could leave the old head over new entries, which looks like damage.
-            segment.file.force(false);
+            segment.file.sync();
             return segment;
         } catch (IOException e) {
             segment.close();
@@ -66,19 +74,23 @@ final class Segment implements Closeable {
         }
     }
 
-    /** Null if the head does not read back. Call {@link #scan} next. */
-    static @Nullable Segment open(Path path) throws IOException {
-        FileChannel file = Disk.open(path);
-        Segment segment = null;
-        try {
-            ByteBuffer head = Disk.readBlock(file, 0, MAGIC);
-            segment = head == null ? null : new Segment(path, file, head.getLong(), head.getLong());
-            return segment;
-        } finally {
-            if (segment == null) {
-                file.close();
-            }
+    private void writeHead() throws IOException {
+        ByteBuffer head = ByteBuffer.allocate(2 * Long.BYTES).putLong(headIndex).putLong(salt);
+        Blocks.write(file, 0, MAGIC, head.flip());
+    }
+
+    /** Null if neither the head reads back nor the first entry, which repeats it. Call {@link #scan} next. */
+    static @Nullable Segment open(Path path, Disk.File file) throws IOException {
+        ByteBuffer head = Blocks.read(file, 0, MAGIC);
+        if (head != null) {
+            return new Segment(path, file, head.getLong(), head.getLong());
         }
+        if (file.size() < START + HEADER_BYTES) {
+            return null;
+        }
+        ByteBuffer first = Blocks.bytes(file, START, HEADER_BYTES);
+        var segment = new Segment(path, file, first.getLong(INDEX_AT), first.getLong(SALT_AT));
+        return segment.readAt(START, file.size()) == null ? null : segment;
     }
 
     /** Whether a file of this size can be one whose creation was cut short. */
@@ -86,63 +98,104 @@ final class Segment implements Closeable {
         return fileBytes <= START;
     }
 
-    /** Finds the entries up to the first that does not read back. */
-    void scan(Consumer<Entry> reader) throws IOException {
+    /**
+     * Finds the entries up to the first that does not read back. If a snapshot covers that one, the segment begins after
+     * it instead.
+     *
+     * @param reader sees those that the snapshot does not cover
+     */
+    void scan(long coveredIndex, Consumer<Entry> reader) throws IOException {
         long fileBytes = file.size();
-        for (Entry entry = readAt(end(), fileBytes); entry != null; entry = readAt(end(), fileBytes)) {
-            if (entry.index() != nextIndex()) {
-                return;
+        while (true) {
+            Found found = readAt(end(), fileBytes);
+            if (found == null || found.entry().index() != nextIndex()) {
+                found = nextIndex() > coveredIndex ? null : search(_ -> true);
+                if (found == null || found.entry().index() > coveredIndex + 1) {
+                    return;
+                }
+                beginAt(found);
             }
-            publish(entry);
-            reader.accept(entry);
+            publish(found.entry());
+            lastBatchIndex = found.beginsBatch() ? found.entry().index() : lastBatchIndex;
+            if (found.entry().index() > coveredIndex) {
+                reader.accept(found.entry());
+            }
         }
+    }
+
+    private synchronized void beginAt(Found found) {
+        firstIndex = found.entry().index();
+        lastBatchIndex = firstIndex;
+        bounds = new long[] {found.position()};
+        count = 0;
     }
 
     /** Whether something beyond the scanned entries proves that what stopped the scan had been fsynced. */
     boolean endsInDamage() throws IOException {
+        return search(Found::beginsBatch) != null;
+    }
+
+    /** The first such entry beyond the scanned ones. */
+    private @Nullable Found search(Predicate<Found> wanted) throws IOException {
         long fileBytes = file.size();
-        for (long from = end() + 1; from + HEADER_BYTES <= fileBytes; from += Disk.TRANSFER_BYTES) {
+        for (long from = end() + 1; from + HEADER_BYTES <= fileBytes; from += Blocks.TRANSFER_BYTES) {
             ByteBuffer window =
-                    Disk.read(file, from, (int) Math.min(fileBytes - from, Disk.TRANSFER_BYTES + HEADER_BYTES));
+                    Blocks.bytes(file, from, (int) Math.min(fileBytes - from, Blocks.TRANSFER_BYTES + HEADER_BYTES));
             for (int at = 0; at + HEADER_BYTES <= window.limit(); at++) {
-                if (window.getLong(at + SALT_AT) == salt
-                        && (window.get(at + FLAGS_AT) & AFTER_SYNC) != 0
-                        && readAt(from + at, fileBytes) != null) {
-                    return true;
+                Found found = window.getLong(at + SALT_AT) == salt ? readAt(from + at, fileBytes) : null;
+                if (found != null && wanted.test(found)) {
+                    return found;
                 }
             }
         }
-        return false;
+        return null;
+    }
+
+    /**
+     * Writes the head and the last batch of a scanned segment again, for the next sync to save. Their own sync may have
+     * failed, which leaves them readable from the page cache. All before them was saved, or they would not be there.
+     */
+    void rewriteLastBatch() throws IOException {
+        writeHead();
+        for (long index = lastBatchIndex; index < nextIndex(); index++) {
+            Found found = readAt(startOf(index), startOf(index + 1));
+            if (found == null || found.entry().index() != index) {
+                throw new IOException("entry " + index + " in " + path + " left the page cache without being saved");
+            }
+            file.write(found.position(), found.header());
+            file.write(found.position() + HEADER_BYTES, found.entry().payload());
+        }
     }
 
     Entry read(long index) throws IOException {
-        Entry entry = readAt(startOf(index), startOf(index + 1));
-        if (entry == null || entry.index() != index) {
+        Found found = readAt(startOf(index), startOf(index + 1));
+        if (found == null || found.entry().index() != index) {
             throw new DamagedException("entry " + index + " in " + path + " is damaged");
         }
-        return entry;
+        return found.entry();
     }
 
-    private @Nullable Entry readAt(long position, long limit) throws IOException {
+    private @Nullable Found readAt(long position, long limit) throws IOException {
         long room = Math.min(limit, file.size()) - position - HEADER_BYTES;
         if (room < 0) {
             return null;
         }
-        ByteBuffer header = Disk.read(file, position, HEADER_BYTES);
+        ByteBuffer header = Blocks.bytes(file, position, HEADER_BYTES);
         int length = header.getInt(LENGTH_AT);
         if (header.getLong(SALT_AT) != salt || length < 0 || length > room) {
             return null;
         }
-        ByteBuffer payload = Disk.read(file, position + HEADER_BYTES, length);
+        ByteBuffer payload = Blocks.bytes(file, position + HEADER_BYTES, length);
         if (header.getInt(0) != checksum(header, payload)) {
             return null;
         }
         boolean membership = (header.get(FLAGS_AT) & MEMBERSHIP) != 0;
-        return new Entry(header.getLong(INDEX_AT), header.getLong(TERM_AT), membership, payload);
+        return new Found(
+                position, header, new Entry(header.getLong(INDEX_AT), header.getLong(TERM_AT), membership, payload));
     }
 
     private static int checksum(ByteBuffer header, ByteBuffer payload) {
-        return Disk.checksum(header.slice(SALT_AT, HEADER_BYTES - SALT_AT), payload);
+        return Blocks.checksum(header.slice(SALT_AT, HEADER_BYTES - SALT_AT), payload);
     }
 
     /** Writes through the staging buffer, fsyncs once, and then publishes the entries. */
@@ -159,8 +212,8 @@ final class Segment implements Closeable {
             position = stage(entry.payload(), staging, position);
             flags = 0;
         }
-        Disk.write(file, position, staging.flip());
-        file.force(false);
+        file.write(position, staging.flip());
+        file.sync();
         entries.forEach(this::publish);
     }
 
@@ -169,7 +222,7 @@ final class Segment implements Closeable {
         long position = stagedAt;
         for (int from = source.position(); from < source.limit(); ) {
             if (!staging.hasRemaining()) {
-                Disk.write(file, position, staging.flip());
+                file.write(position, staging.flip());
                 position += staging.limit();
                 staging.clear();
             }
@@ -194,7 +247,11 @@ final class Segment implements Closeable {
             count = Math.clamp(index - firstIndex, 0, count);
         }
         file.truncate(end());
-        file.force(true);
+        file.sync();
+    }
+
+    long firstIndex() {
+        return firstIndex;
     }
 
     synchronized long nextIndex() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /**
@@ -16,24 +15,28 @@ public final class VoteFile implements Closeable {
     private static final int MAGIC = 0x544c5654;
     private static final int SLOT_BYTES = 4096;
 
-    private final FileChannel file;
+    private final Disk.File file;
+    private final Fuse fuse = new Fuse();
     private long changes;
     private long term;
     private String votedFor = "";
 
-    public VoteFile(Path path) throws IOException {
-        file = Disk.open(path);
+    /** The caller syncs the directory. */
+    VoteFile(Disk disk, Path path) throws IOException {
+        file = disk.openToWrite(path);
         try {
             for (long slot = 0; slot < 2; slot++) {
-                ByteBuffer content = Disk.readBlock(file, slot * SLOT_BYTES, MAGIC);
+                ByteBuffer content = Blocks.read(file, slot * SLOT_BYTES, MAGIC);
                 if (content != null && content.getLong(0) > changes) {
                     changes = content.getLong();
                     term = content.getLong();
                     votedFor = UTF_8.decode(content).toString();
                 }
             }
-            file.force(true);
-            Disk.syncDirectory(path.resolveSibling("."));
+            if (changes > 0) {
+                // It may be in the page cache only, after a sync that failed.
+                write(changes, term, votedFor);
+            }
         } catch (IOException e) {
             file.close();
             throw e;
@@ -49,15 +52,20 @@ public final class VoteFile implements Closeable {
         return votedFor;
     }
 
+    /** Durable on return. After a failure, it fails until the file is opened again. */
     public synchronized void save(long term, String votedFor) throws IOException {
-        byte[] name = votedFor.getBytes(UTF_8);
-        ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES + name.length);
-        content.putLong(changes + 1).putLong(term).put(name).flip();
-        Disk.writeBlock(file, (changes % 2) * SLOT_BYTES, MAGIC, content);
-        file.force(false);
+        fuse.guard(() -> write(changes + 1, term, votedFor));
         changes++;
         this.term = term;
         this.votedFor = votedFor;
+    }
+
+    private void write(long change, long term, String votedFor) throws IOException {
+        byte[] name = votedFor.getBytes(UTF_8);
+        ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES + name.length);
+        content.putLong(change).putLong(term).put(name).flip();
+        Blocks.write(file, ((change - 1) % 2) * SLOT_BYTES, MAGIC, content);
+        file.sync();
     }
 
     @Override

@@ -22,7 +22,12 @@ class GateTest {
 
     private static Answer answer(long term, long index) {
         return new Answer(
-                term, new Position(1, index), false, Members.of(MEMBERS), Answer.Change.none(Members.of(MEMBERS)));
+                term,
+                new Position(1, index),
+                false,
+                Members.of(MEMBERS),
+                Answer.Change.none(Members.of(MEMBERS)),
+                false);
     }
 
     @Test

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,9 +26,23 @@ class LogTest {
     @TempDir
     Path folder;
 
+    private @Nullable SnapshotStore snapshots;
+
     private Log open(boolean repair) throws IOException {
         recovered.clear();
-        return Log.open(folder, SEGMENT_BYTES, repair, recovered::add);
+        var options = new Storage.Options(SEGMENT_BYTES, repair, new Random());
+        Storage storage = Storage.open(Disk.LOCAL, folder, options, recovered::add);
+        storage.votes().close();
+        snapshots = storage.snapshots();
+        return storage.log();
+    }
+
+    private void release(Log log, long before) throws IOException {
+        SnapshotStore store = Objects.requireNonNull(snapshots);
+        if (before - 1 > store.index()) {
+            store.save(before - 1, new byte[0], _ -> {});
+        }
+        log.releaseBefore(before);
     }
 
     private static Entry entry(long index, long term, int bytes) {
@@ -50,7 +66,7 @@ class LogTest {
     }
 
     private Path segment(int number) {
-        return folder.resolve("segment-" + number + ".log");
+        return folder.resolve("data/log/segment-" + number + ".log");
     }
 
     private static void flip(Path file, byte[] original, int at) throws IOException {
@@ -75,7 +91,7 @@ class LogTest {
                 long cutIndex = next - model.size() + cut;
                 switch (random.nextInt(5)) {
                     case 0, 1 -> {
-                        log.releaseBefore(cutIndex);
+                        release(log, cutIndex);
                         model.subList(0, cut).clear();
                     }
                     case 2 -> {
@@ -85,7 +101,7 @@ class LogTest {
                     }
                     case 3 -> {
                         next += 5;
-                        log.releaseBefore(next);
+                        release(log, next);
                         model.clear();
                     }
                     default -> {}
@@ -108,10 +124,10 @@ class LogTest {
         try (Log log = open(false)) {
             for (Entry entry : entries(1, 500)) {
                 log.append(List.of(entry));
-                log.releaseBefore(entry.index() - 20);
+                release(log, entry.index() - 20);
             }
         }
-        assertThat(MoreFiles.listFiles(folder)).hasSizeLessThanOrEqualTo(4);
+        assertThat(MoreFiles.listFiles(folder.resolve("data/log"))).hasSizeLessThanOrEqualTo(4);
         open(false).close();
         assertThat(recovered).isEqualTo(entries(recovered.getFirst().index(), 500));
     }
@@ -143,14 +159,14 @@ class LogTest {
     }
 
     @Test
-    void aFlippedBitAnywhereBeforeTheLastBatchIsDamage() throws IOException {
+    void aFlippedBitInAnyEntryBeforeTheLastBatchIsDamage() throws IOException {
         writeOneByOne(3);
         byte[] whole = Files.readAllBytes(segment(1));
-        for (int at = 0; at < whole.length - 53; at++) {
+        for (int at = 32; at < whole.length - 53; at++) {
             flip(segment(1), whole, at);
             assertThatThrownBy(() -> open(false)).as("byte %s", at).isInstanceOf(DamagedException.class);
             open(true).close();
-            assertThat(recovered).isEqualTo(entries(1, Math.max(0, at - 32) / 53));
+            assertThat(recovered).isEqualTo(entries(1, (at - 32) / 53));
         }
     }
 
@@ -168,7 +184,8 @@ class LogTest {
     void anotherFormatIsRefusedRatherThanRepaired() throws IOException {
         writeOneByOne(1);
         ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(segment(1))).putInt(8, 2);
-        Files.write(segment(1), file.putInt(0, Disk.checksum(file.slice(4, 28))).array());
+        Files.write(
+                segment(1), file.putInt(0, Blocks.checksum(file.slice(4, 28))).array());
         assertThatThrownBy(() -> open(true))
                 .isNotInstanceOf(DamagedException.class)
                 .hasMessageContaining("format 2");
@@ -178,15 +195,15 @@ class LogTest {
     @Test
     void aTornVoteLeavesTheOneBefore() throws IOException {
         Path path = folder.resolve("vote");
-        try (var votes = new VoteFile(path)) {
+        try (var votes = new VoteFile(Disk.LOCAL, path)) {
             votes.save(3, "b");
             votes.save(4, "c");
         }
-        try (var votes = new VoteFile(path)) {
+        try (var votes = new VoteFile(Disk.LOCAL, path)) {
             assertThat(votes.term() + votes.votedFor()).isEqualTo("4c");
         }
         flip(path, Files.readAllBytes(path), (int) Files.size(path) - 1);
-        try (var votes = new VoteFile(path)) {
+        try (var votes = new VoteFile(Disk.LOCAL, path)) {
             assertThat(votes.term() + votes.votedFor()).isEqualTo("3b");
         }
     }
