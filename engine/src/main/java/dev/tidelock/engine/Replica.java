@@ -23,6 +23,11 @@ final class Replica implements ShardState {
     }
 
     @Override
+    public boolean hasPart(long deployment) {
+        return store.hasPart(deployment);
+    }
+
+    @Override
     public Snapshot snapshot() {
         return store.copy()::writeTo;
     }

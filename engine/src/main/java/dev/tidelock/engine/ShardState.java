@@ -22,6 +22,8 @@ public interface ShardState {
     /** Grows with each part that is installed or restored. */
     long installs();
 
+    boolean hasPart(long deployment);
+
     /** Captures the state quickly. The result may be written out by another thread while records are applied. */
     Snapshot snapshot();
 

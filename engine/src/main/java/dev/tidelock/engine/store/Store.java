@@ -40,6 +40,10 @@ public final class Store {
         return parts.values();
     }
 
+    public boolean hasPart(long deployment) {
+        return parts.containsKey(deployment);
+    }
+
     public PartStore part(long deployment) {
         return requireNonNull(parts.get(deployment));
     }
