@@ -35,6 +35,7 @@ final class Colouring {
         private int unions;
         private @Nullable Failure failure;
         private boolean guessed;
+        private long resultBytes;
     }
 
     /** An expression failed on a value that came from the end {@code origin}. */
@@ -64,6 +65,9 @@ final class Colouring {
 
     /** Whether a rule fires that an unknown value might disable. */
     boolean guessed;
+
+    /** Of all the values that expressions have made for this candidate. */
+    long resultBytes;
 
     private final @Nullable Value[] value;
     // For each change of a mode: the atom, and its mode and cause before.
@@ -203,6 +207,7 @@ final class Colouring {
         mark.unions = causes.mark();
         mark.failure = failure;
         mark.guessed = guessed;
+        mark.resultBytes = resultBytes;
     }
 
     void undo(Mark mark) {
@@ -227,6 +232,7 @@ final class Colouring {
         causes.undo(mark.unions);
         failure = mark.failure;
         guessed = mark.guessed;
+        resultBytes = mark.resultBytes;
     }
 
     void reset() {

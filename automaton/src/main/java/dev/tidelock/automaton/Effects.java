@@ -1,8 +1,10 @@
 package dev.tidelock.automaton;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Tells a candidate as a {@link Step}. */
@@ -18,7 +20,7 @@ final class Effects {
                 .toArray();
     }
 
-    /** Returns whether anyone could tell that the step has fired: it moves an item at an end, or changes a cell. */
+    /** Returns whether anyone could tell that the step has fired: it moves an item at an end, or changes a cell. A step that is {@linkplain #isTooLarge too large} counts as none. */
     boolean describe(Flow flow, Step step) {
         Colouring candidate = flow.colouring;
         boolean visible = false;
@@ -38,7 +40,39 @@ final class Effects {
                 }
             }
         }
-        return visible;
+        return visible && !isTooLarge(step);
+    }
+
+    /** Whether the step gives more to its sinks and cells than a step may. A value that several get counts once. */
+    boolean isTooLarge(Step step) {
+        long bytes = 0;
+        for (int use = 0; use < step.uses(); use++) {
+            Value value = step.value(use);
+            bytes += value == null ? 0 : value.size();
+        }
+        if (bytes <= Step.MOST_BYTES) {
+            return false;
+        }
+        Set<Value> given = Sets.newIdentityHashSet();
+        IntStream.range(0, step.uses())
+                .filter(use -> circuit.kind[step.end(use)] != Kind.SOURCE)
+                .mapToObj(step::value)
+                .filter(Objects::nonNull)
+                .forEach(given::add);
+        return given.stream().mapToLong(Value::size).sum() > Step.MOST_BYTES;
+    }
+
+    /** Turns a step that is too large into the refusal of one of its puts, or returns false if it has none. */
+    boolean refuseAsTooLarge(Flow flow, Step step) {
+        for (int use = 0; use < step.uses(); use++) {
+            if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
+                var failure = new Colouring.Failure(
+                        step.end(use), "its step would move over " + Step.MOST_BYTES + " bytes of different values");
+                flow.colouring.failure = failure;
+                return setAside(flow, failure, step);
+            }
+        }
+        return false;
     }
 
     /** Describes the step that sets aside an item on which an expression failed, or returns false if it must wait. */

@@ -172,6 +172,18 @@ final class Flow {
         }
     }
 
+    Value apply(Expression expression, Value... arguments) throws ExpressionException {
+        if (colouring.resultBytes <= Step.MOST_BYTES) {
+            Value result = expression.apply(arguments);
+            colouring.resultBytes += result.size();
+            if (colouring.resultBytes <= Step.MOST_BYTES) {
+                return result;
+            }
+        }
+        throw new ExpressionException(
+                expression.text(), "the results of one step are over " + Step.MOST_BYTES + " bytes");
+    }
+
     /** Records a failed expression. With no item to set aside, the flow is simply impossible. */
     void expressionFailed(ExpressionException failure, int origin, int cause, int node) {
         if (origin == Circuit.NONE) {
@@ -259,7 +271,7 @@ final class Flow {
         try {
             Expression expression = circuit.expression(atom);
             if (circuit.kind[atom] == Kind.TRANSFORMER) {
-                result = expression.apply(item);
+                result = apply(expression, item);
             } else {
                 result = expression.holds(item) ? item : null;
             }

@@ -233,7 +233,7 @@ final class RuleFiring {
             return unknown;
         }
         try {
-            return circuit.rules(atom).expression(term).apply(arguments);
+            return flow.apply(circuit.rules(atom).expression(term), arguments);
         } catch (ExpressionException e) {
             flow.expressionFailed(e, suspect, cause, someNode());
             return View.UNKNOWN;

@@ -173,7 +173,11 @@ final class SearchAutomaton implements Automaton {
 
     private boolean describe(Step step) {
         Colouring.Failure failure = search.colouring.failure;
-        return failure == null ? effects.describe(search.flow, step) : effects.setAside(search.flow, failure, step);
+        if (failure != null) {
+            return effects.setAside(search.flow, failure, step);
+        }
+        return effects.describe(search.flow, step)
+                || (effects.isTooLarge(step) && effects.refuseAsTooLarge(search.flow, step));
     }
 
     private void addReasons(Judge verdict, Step step) {

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A step that the automaton found, told by its effect on ends. It is overwritten by the next search. */
 public final class Step {
+    /** The most that a step's expressions may make, and that it may give to ends. It has to fit one log record. */
+    public static final int MOST_BYTES = 64 << 20;
+
     private int[] ends = new int[8];
     private int[] choices = new int[8];
     private @Nullable Value[] values = new Value[8];

@@ -25,15 +25,17 @@ final class Budget {
     private static final long WAKE_MILLIS = 5;
 
     enum Kind {
-        ITEMS(Limits.MODEST_BYTES),
-        KEPT_TAKES(Limits.MODEST_BYTES),
+        ITEMS(0, Limits.MODEST_BYTES),
+        KEPT_TAKES(1, Limits.MODEST_BYTES),
 
         /** Lanes, and outcomes of puts. The whole allowance covers {@link Limits#OPERATIONS_PER_CLIENT} of those. */
-        CLIENTS(2 * Limits.MODEST_BYTES);
+        CLIENTS(2, 2 * Limits.MODEST_BYTES);
 
+        final int index;
         final long allowance;
 
-        Kind(long allowance) {
+        Kind(int index, long allowance) {
+            this.index = index;
             this.allowance = allowance;
         }
     }
@@ -59,13 +61,21 @@ final class Budget {
     }
 
     void limit(long newLimitBytes) {
+        if (newLimitBytes == limitBytes) {
+            return;
+        }
         limitBytes = newLimitBytes;
         notchBytes = Math.max(Limits.MODEST_BYTES, limitBytes / NOTCHES_IN_LIMIT);
         reviewAll.run();
     }
 
+    /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */
+    boolean isSwamped() {
+        return (bytes - limitBytes) / notchBytes >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER;
+    }
+
     private long notches(Kind kind) {
-        return bytes <= limitBytes ? 0 : Math.min(bytes - limitBytes, modestBytes[kind.ordinal()]) / notchBytes;
+        return bytes <= limitBytes ? 0 : Math.min(bytes - limitBytes, modestBytes[kind.index]) / notchBytes;
     }
 
     private void noteFreed() {
@@ -100,7 +110,7 @@ final class Budget {
         /** The part has dropped its items, and takes no more. */
         void close() {
             for (Kind kind : Kind.values()) {
-                add(kind, -ownBytes, -ownModestBytes[kind.ordinal()]);
+                add(kind, -ownBytes, -ownModestBytes[kind.index]);
             }
             open = false;
             accounts.remove(this);
@@ -115,8 +125,8 @@ final class Budget {
             savedBytes = sharing.savedBytes();
             ownBytes += change;
             bytes += change;
-            ownModestBytes[kind.ordinal()] += moreModestBytes;
-            modestBytes[kind.ordinal()] += moreModestBytes;
+            ownModestBytes[kind.index] += moreModestBytes;
+            modestBytes[kind.index] += moreModestBytes;
             if (moreBytes < 0) {
                 noteFreed();
             } else if (change > 0 && notches(kind) >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER) {
@@ -126,7 +136,7 @@ final class Budget {
         }
 
         private long shortage(Kind kind) {
-            boolean hoards = ownModestBytes[kind.ordinal()] / NOTCHES_OF_A_HOARDER > notchBytes;
+            boolean hoards = ownModestBytes[kind.index] / NOTCHES_OF_A_HOARDER > notchBytes;
             return notches(kind) + (hoards ? NOTCHES_OF_A_HOARDER : 0);
         }
     }

@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.End;
+import java.util.function.IntFunction;
 
 /**
  * One half of a buffer that is split between two shards. Items are numbered, so that each is handed over exactly once,
@@ -14,7 +15,7 @@ abstract sealed class BufferHalf {
     final BufferEnd end;
     final int peer;
     final Context context;
-    private final Chore report;
+    final Chore report;
 
     private BufferHalf(BufferEnd end, int peer) {
         this.end = end;
@@ -23,8 +24,10 @@ abstract sealed class BufferHalf {
         this.report = new Chore(context.reporting::add, this::report);
     }
 
-    static BufferHalf of(BufferEnd end) {
-        return end.kind() == End.Kind.PUSH ? new Writing(end) : new Reading(end);
+    static BufferHalf of(BufferEnd end, IntFunction<ItemWindow> windowTo) {
+        return end.kind() == End.Kind.PUSH
+                ? new Writing(end, windowTo.apply(end.buffer.readerShard()))
+                : new Reading(end);
     }
 
     /** The link to the other half is new, or this half is. */
@@ -53,18 +56,24 @@ abstract sealed class BufferHalf {
         private static final int LEAST_AT_A_TIME = 128;
 
         private final Chore sendRest = new Chore(context.timers.afterMillis(2), this::sendSaved);
+        private final Runnable sendWithRoom = this::sendSaved;
+        private final ItemWindow window;
+        private long bytesInWindow;
+        private boolean paused;
         private long saved;
         private long sent;
         private boolean heard;
 
-        private Writing(BufferEnd end) {
+        private Writing(BufferEnd end, ItemWindow window) {
             super(end, end.buffer.readerShard());
+            this.window = window;
             saved = end.store.items().end();
         }
 
         @Override
         void greet() {
             heard = false;
+            addToWindow(-bytesInWindow);
             send(Messages.Message.newBuilder().setItems(items()));
         }
 
@@ -83,7 +92,10 @@ abstract sealed class BufferHalf {
                 return;
             }
             if (credit.getReceived() > end.store.items().start()) {
+                long bytesBefore = end.store.items().heapBytes();
                 end.region.part.write(new Effect.Delivered(end.store.index(), credit.getReceived()));
+                addToWindow(
+                        -Math.min(bytesInWindow, bytesBefore - end.store.items().heapBytes()));
             }
             if (!heard) {
                 heard = true;
@@ -92,28 +104,42 @@ abstract sealed class BufferHalf {
                 end.noteFreed(credit.getLimit() - end.credit);
             }
             end.credit = credit.getLimit();
+            paused = credit.getPaused();
             end.region.decider.reconsider();
             end.weigh();
             end.lane.refresh();
             end.region.part.noteActivity();
+            window.offerRoom();
             sendSaved();
         }
 
         private void sendSaved() {
+            if (!heard || paused) {
+                return;
+            }
             var items = end.store.items();
             sent = Math.max(sent, items.start());
             long stop = Math.min(saved, sent + Math.max(LEAST_AT_A_TIME, end.buffer.capacity() / 8));
-            if (heard && stop < saved) {
+            if (stop < saved) {
                 sendRest.schedule();
             }
-            while (heard && sent < stop && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)) {
+            while (sent < stop
+                    && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)
+                    && window.hasRoomFor(sendWithRoom)) {
                 Messages.Items.Builder message = items().setFirst(sent);
-                for (long bytes = 0; sent < stop && bytes < MESSAGE_BYTES; sent++) {
+                long bytes = 0;
+                for (; sent < stop && bytes < MESSAGE_BYTES; sent++) {
                     message.addItems(Wire.item(items.at(sent)));
-                    bytes += items.at(sent).size();
+                    bytes += items.heapBytesAt(sent);
                 }
+                addToWindow(bytes);
                 send(Messages.Message.newBuilder().setItems(message));
             }
+        }
+
+        private void addToWindow(long bytes) {
+            bytesInWindow += bytes;
+            window.add(bytes);
         }
 
         private Messages.Items.Builder items() {
@@ -123,6 +149,8 @@ abstract sealed class BufferHalf {
 
     /** Has the buffer's items, and grants its free places as credit. */
     static final class Reading extends BufferHalf {
+        private final Chore endPause = new Chore(context.timers.afterMillis(100), this::endPause);
+
         private Reading(BufferEnd end) {
             super(end, end.buffer.writerShard());
         }
@@ -137,7 +165,11 @@ abstract sealed class BufferHalf {
             Messages.Credit.Builder credit = Messages.Credit.newBuilder()
                     .setBuffer(end.buffer.name())
                     .setReceived(end.store.items().end())
-                    .setLimit(end.placesLimit());
+                    .setLimit(end.placesLimit())
+                    .setPaused(isSwamped());
+            if (credit.getPaused()) {
+                endPause.schedule();
+            }
             context.afterCommit(() ->
                     context.closing.add(() -> send(Messages.Message.newBuilder().setCredit(credit))));
         }
@@ -153,6 +185,16 @@ abstract sealed class BufferHalf {
             end.lane.refresh();
             end.region.part.noteActivity();
             changed();
+        }
+
+        private boolean isSwamped() {
+            return end.isOverLimit() && context.budget.isSwamped();
+        }
+
+        private void endPause() {
+            if (end.region.part.isAlive()) {
+                (isSwamped() ? endPause : report).schedule();
+            }
         }
     }
 }

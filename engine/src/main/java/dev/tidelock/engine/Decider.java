@@ -146,6 +146,10 @@ final class Decider {
         for (Iterator<Round> rounds = undecided.values().iterator(); rounds.hasNext(); ) {
             Round round = rounds.next();
             if (!round.open && isReady(round)) {
+                if (round.prefix > 0 && context.journal.isFull()) {
+                    reconsider();
+                    return;
+                }
                 rounds.remove();
                 decide(round);
             }

@@ -245,7 +245,7 @@ final class LivePart {
         OwnEnd end = switch (stored.end().kind()) {
             case PUT, TAKE -> ports.computeIfAbsent(name, absent -> new PortEnd(stored, region, index));
             case PUSH, POP -> new BufferEnd(stored, region, index, requireNonNull(buffers.get(name)));
-            case CELL -> new OwnEnd(stored, region, index);
+            case CELL -> new CellEnd(stored, region, index);
         };
         ends.add(end);
         region.own.ends.add(end);
@@ -253,10 +253,11 @@ final class LivePart {
 
     private void joinBuffers() {
         Map<String, BufferEnd> firstEnds = new HashMap<>();
+        Map<Integer, ItemWindow> windows = new HashMap<>();
         for (OwnEnd own : ends) {
             if (own instanceof BufferEnd end) {
                 if (end.buffer.writerShard() != end.buffer.readerShard()) {
-                    end.half = BufferHalf.of(end);
+                    end.half = BufferHalf.of(end, peer -> windows.computeIfAbsent(peer, _ -> new ItemWindow()));
                     halves.put(end.buffer.name(), end.half);
                 }
                 end.twin = firstEnds.putIfAbsent(end.buffer.name(), end);

@@ -17,10 +17,15 @@ final class Offers {
     private static final int AMPLE_ROOM = 32;
     private static final long BYTES_PER_LANE = 4L << 20;
 
+    /** Further items go in further offers, since a link hears nothing while one message is on its way. */
+    private static final long BYTES_PER_OFFER = 2L << 20;
+
     private final Region region;
     private final Chore send;
     private final List<LiveEnd> unreported = new ArrayList<>(0);
     private final List<Integer> withdrawn = new ArrayList<>(0);
+    private final List<Lane> cutShort = new ArrayList<>(0);
+    private long offerBytes;
     private boolean complete;
 
     /** Of the offer being made. One that may enable a step goes at once, and one that confirms what steps used can wait. */
@@ -94,6 +99,9 @@ final class Offers {
             end.unreported = false;
         }
         unreported.clear();
+        offerBytes = 0;
+        cutShort.forEach(this::report);
+        cutShort.clear();
         withdrawn.clear();
         complete = false;
         if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
@@ -174,7 +182,13 @@ final class Offers {
         long next = Math.clamp(lane.offered, position, limit);
         while (next < Math.min(limit, position + ITEMS_PER_LANE)
                 && Windows.admits(next - position, lane.item(next), BYTES_PER_LANE)) {
-            offer.addItems(Wire.item(lane.item(next++)));
+            if (offerBytes >= BYTES_PER_OFFER) {
+                cutShort.add(lane);
+                break;
+            }
+            Value item = lane.item(next++);
+            offerBytes += item.size();
+            offer.addItems(Wire.item(item));
         }
         if (offer.getItemsCount() > 0) {
             hurry(Urgency.NOW);

@@ -10,8 +10,8 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An end whose durable state is in this shard. As it stands it is a cell; ports and buffers add their lanes. */
-class OwnEnd extends LiveEnd {
+/** An end whose durable state is in this shard. Ports and buffers add their lanes. */
+abstract class OwnEnd extends LiveEnd {
     final EndStore store;
     long flowed;
 

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A run of steps that this shard is to decide. It is open for more steps until the end of the turn. */
 final class Round {
@@ -24,6 +25,9 @@ final class Round {
     private static final int MOST_STEPS = 4096;
     /** A backlog goes as many small rounds, which cross the hops of a route side by side. */
     private static final int MOST_BYTES = 64 << 10;
+
+    /** A round's effects on this shard's own ends all join one record. */
+    private static final int MOST_OWN_BYTES = 4 << 20;
 
     final RoundId id;
     final long startNanos;
@@ -56,6 +60,8 @@ final class Round {
     /** It has given up its reservations, so that a silent voter keeps nobody else from a sink. */
     boolean overdue;
 
+    private long ownBytes;
+    private @Nullable Value lastOwnValue;
     private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
     private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
 
@@ -65,7 +71,10 @@ final class Round {
     }
 
     boolean hasRoom(boolean onCredit) {
-        return open && steps < (onCredit ? MOST_STEPS_ON_CREDIT : MOST_STEPS) && bytes < MOST_BYTES;
+        return open
+                && steps < (onCredit ? MOST_STEPS_ON_CREDIT : MOST_STEPS)
+                && bytes < MOST_BYTES
+                && ownBytes < MOST_OWN_BYTES;
     }
 
     /** Whether it should wait for places that it counted on. */
@@ -82,6 +91,8 @@ final class Round {
         if (!end.piece.isOwn()) {
             shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
                     .addNeeds(need(hold));
+        } else if (!end.kind().source()) {
+            countOwn(hold.value());
         }
         if (hold.role() == Hold.Role.ROOM) {
             reservesRoom = true;
@@ -136,6 +147,14 @@ final class Round {
         }
         return need.setItem(value == null ? 0 : itemNumbers.computeIfAbsent(value, this::addItem))
                 .build();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void countOwn(@Nullable Value value) {
+        if (value != null && value != lastOwnValue) {
+            lastOwnValue = value;
+            ownBytes += value.size();
+        }
     }
 
     private int addItem(Value value) {

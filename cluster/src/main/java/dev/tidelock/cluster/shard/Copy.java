@@ -99,6 +99,19 @@ public final class Copy {
         return broken;
     }
 
+    /** To be called when the catalog has changed, since servers may have more copies than before. */
+    void shareHeap() {
+        EngineHost current = host();
+        if (current != null) {
+            long bytes = heapShare();
+            current.submit(0, engine -> engine.admin().limitStoredBytes(bytes));
+        }
+    }
+
+    private long heapShare() {
+        return HeapShare.of(shard, context.view().get(), Runtime.getRuntime().maxMemory());
+    }
+
     /** From the steward's thread, now and then. */
     void prepareForFailover() {
         if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading)) {
@@ -167,6 +180,7 @@ public final class Copy {
     private final class EngineTerms implements ShardMachine.Leading, EngineHost.Surroundings {
         @Override
         public synchronized void began(long term, Engine engine, Map<String, Long> fences) {
+            engine.admin().limitStoredBytes(heapShare());
             EngineHost next = new EngineHost(shard, term, engine, fences, this, context.tally());
             host = next;
             elected(term);

@@ -6,7 +6,6 @@ import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.replication.Appender;
 import java.util.HashMap;
@@ -28,9 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class EngineHost implements Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
     private static final long CLOCK_ORIGIN = System.nanoTime();
-    /** A server has four copies of shards' items: its leader's two, and two others'. Together they get a third. */
-    private static final int HEAP_SHARES = 12;
-
     private static final long MAX_SLEEP_NANOS = 1_000_000_000;
     private static final int SMALL_FRAME_BYTES = 256 << 10;
     private static final long NO_ROOM_SLEEP_NANOS = 5_000_000;
@@ -64,7 +60,6 @@ public final class EngineHost implements Leadership {
 
     // Guarded by turning.
     private final Map<String, Long> fences;
-    private final Engine engine;
     private final Turns turns;
     /** Zero unless the engine's thread sleeps. */
     private long sleepsUntilNanos;
@@ -72,11 +67,6 @@ public final class EngineHost implements Leadership {
     EngineHost(int shard, long term, Engine engine, Map<String, Long> fences, Surroundings surroundings, Tally tally) {
         this.shard = shard;
         this.term = term;
-        this.engine = engine;
-        engine.admin()
-                .limitStoredBytes(Math.max(
-                        Limits.KEPT_BYTES + Limits.KEPT_BYTES / 4,
-                        Runtime.getRuntime().maxMemory() / HEAP_SHARES));
         this.fences = new HashMap<>(fences);
         this.surroundings = surroundings;
         this.tally = tally;

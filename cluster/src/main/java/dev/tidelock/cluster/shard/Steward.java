@@ -151,6 +151,7 @@ public final class Steward implements AutoCloseable {
                 copies.destroyUnassigned(catalog);
             }
             copies.startAssigned(catalog);
+            copies.all().forEach(Copy::shareHeap);
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
                     && (housed || !new Staffing(catalog).isWaiting(self));

@@ -98,7 +98,20 @@ public final class EndStore {
             case PUT, TAKE -> ledger(use.lane()).settle(use);
             case PUSH -> items.add(requireNonNull(use.value()));
             case POP -> items.dropBefore(items.start() + 1);
-            case CELL -> content = use.value();
+            case CELL -> replaceContent(use.value());
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void replaceContent(@Nullable Value next) {
+        if (next != content) {
+            if (content != null) {
+                sharing.dropped(content);
+            }
+            if (next != null) {
+                sharing.added(next);
+            }
+            content = next;
         }
     }
 }

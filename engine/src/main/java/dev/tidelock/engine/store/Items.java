@@ -40,6 +40,10 @@ public final class Items {
         return heapBytes;
     }
 
+    public long heapBytesAt(long index) {
+        return (long) PLACE_BYTES + at(index).heapBytes();
+    }
+
     public Value at(long index) {
         return ring.at(index);
     }
@@ -47,7 +51,7 @@ public final class Items {
     void add(Value value) {
         ring.add(value);
         bytes += value.size();
-        heapBytes += PLACE_BYTES + value.heapBytes();
+        heapBytes += heapBytesAt(end() - 1);
         sharing.added(value);
     }
 
@@ -55,7 +59,7 @@ public final class Items {
         for (long dropped = start(); dropped < index; dropped++) {
             Value value = at(dropped);
             bytes -= value.size();
-            heapBytes -= PLACE_BYTES + value.heapBytes();
+            heapBytes -= heapBytesAt(dropped);
             sharing.dropped(value);
         }
         ring.dropBefore(index);

@@ -3,10 +3,11 @@ package dev.tidelock.engine.store;
 import dev.tidelock.model.Value;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much memory a part saves because several buffers and clients hold one object. Followers share only what one
+ * How much memory a part saves because several ends hold one object. Followers share only what one
  * record or snapshot gave them, so nothing else is counted, and the result errs on the low side.
  */
 public final class Sharing {
@@ -30,6 +31,7 @@ public final class Sharing {
             }
         });
         ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachValue(value -> find(found, value))));
+        ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(value -> find(found, value));
         found.values().removeIf(holders -> holders == 0);
         further = found;
     }
@@ -48,8 +50,11 @@ public final class Sharing {
         latest = value;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     void dropped(Value value) {
-        interrupt();
+        if (value == latest) {
+            interrupt();
+        }
         if (further != null && value.isShared() && further.containsKey(value)) {
             further.compute(value, (_, holders) -> holders == 1 ? null : holders - 1);
             savedBytes -= value.heapBytes();

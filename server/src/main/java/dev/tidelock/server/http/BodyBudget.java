@@ -1,5 +1,7 @@
 package dev.tidelock.server.http;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the request bodies that all connections together hold, from their first byte until they are answered. */
@@ -9,6 +11,10 @@ final class BodyBudget {
 
     private final AtomicLong heldBytes = new AtomicLong();
     private final long limitBytes;
+
+    // Guarded by this.
+    private final Map<String, Long> waitingBytesAt = new HashMap<>();
+    private long waitingBytes;
 
     BodyBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -26,6 +32,35 @@ final class BodyBudget {
 
     void release(int bodyBytes) {
         heldBytes.addAndGet(-cost(bodyBytes));
+    }
+
+    /**
+     * Whether a body that has arrived may wait at a connector. None gets more than it leaves for the others, so one
+     * whose reader is away stops at half.
+     */
+    boolean tryWait(String connector, int bodyBytes) {
+        int bytes = cost(bodyBytes);
+        if (bytes == 0) {
+            return true;
+        }
+        synchronized (this) {
+            if (waitingBytesAt.getOrDefault(connector, 0L) + bytes > limitBytes - waitingBytes - bytes) {
+                return false;
+            }
+            count(connector, bytes);
+            return true;
+        }
+    }
+
+    void endWait(String connector, int bodyBytes) {
+        if (cost(bodyBytes) > 0) {
+            count(connector, -cost(bodyBytes));
+        }
+    }
+
+    private synchronized void count(String connector, long bytes) {
+        waitingBytes += bytes;
+        waitingBytesAt.merge(connector, bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
 
     private static int cost(int bodyBytes) {

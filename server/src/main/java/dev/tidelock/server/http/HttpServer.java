@@ -41,8 +41,6 @@ public final class HttpServer implements Closeable {
             Metrics metrics)
             throws IOException {
         SslContext tls = credentials == null ? null : credentials.tls().build();
-        // A waiting put holds its body, its value and a copy on its way to the leader.
-        var budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 10);
         ChannelGroup channels = new DefaultChannelGroup(network.threads().next(), true);
         ChannelFuture bound = new ServerBootstrap()
                 .group(network.threads())
@@ -60,7 +58,7 @@ public final class HttpServer implements Closeable {
                                         new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(HEADER_BYTES)),
                                         new HttpServerExpectContinueHandler(),
                                         new HttpServerKeepAliveHandler(),
-                                        new HttpConnection(routes, budget, admin, metrics));
+                                        new HttpConnection(routes, routes.budget, admin, metrics));
                     }
                 })
                 .bind(address)

@@ -39,6 +39,7 @@ final class PortRoutes {
             "forget", new Method(Call::forget));
 
     private final Forwarder forwarder;
+    private final BodyBudget budget;
 
     private record Method(Function<Call, CompletableFuture<Reply>> body, List<String> fields) {
         Method(Function<Call, CompletableFuture<Reply>> body, String... fields) {
@@ -53,7 +54,8 @@ final class PortRoutes {
 
     record Kept(long seq, @JsonUnwrapped Outcome outcome) {}
 
-    PortRoutes(Forwarder forwarder) {
+    PortRoutes(Forwarder forwarder, BodyBudget budget) {
+        this.budget = budget;
         this.forwarder = forwarder;
     }
 
@@ -63,7 +65,21 @@ final class PortRoutes {
 
     CompletableFuture<Reply> call(String name, ByteString body, Pass pass, EventExecutor thread) {
         Method method = Objects.requireNonNull(METHODS.get(name));
-        return method.body().apply(new Call(forwarder, new PortBody(body, method.fields()), pass, thread));
+        var fields = new PortBody(body, method.fields());
+        String connector = fields.text("port").split("/", 2)[0];
+        int bytes = body.size();
+        if (!budget.tryWait(connector, bytes)) {
+            throw Failure.TOO_MANY.because(
+                    "this server holds too many requests for the connector; send it again later");
+        }
+        try {
+            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, thread));
+            var _ = reply.whenComplete((_, _) -> budget.endWait(connector, bytes));
+            return reply;
+        } catch (RuntimeException e) {
+            budget.endWait(connector, bytes);
+            throw e;
+        }
     }
 
     private record Call(Forwarder forwarder, PortBody body, Pass pass, EventExecutor thread) {

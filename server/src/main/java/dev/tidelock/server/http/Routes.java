@@ -28,6 +28,9 @@ public final class Routes {
     private static final Set<HttpMethod> READ = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
 
+    /** A waiting put holds its body, its value and a copy on its way to the leader. */
+    final BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 10);
+
     private final Map<String, Route> routes = new HashMap<>();
     private final Gatekeeper gatekeeper;
     private final @Nullable BrowserGuard guard;
@@ -62,7 +65,7 @@ public final class Routes {
                                 () -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape()),
                                 Thread::startVirtualThread)));
 
-        var ports = new PortRoutes(forwarder);
+        var ports = new PortRoutes(forwarder, budget);
         for (String name : PortRoutes.methods()) {
             guarded(
                     "/v1/" + name,

@@ -11,6 +11,7 @@ import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -28,6 +29,8 @@ final class Lockstep {
     private long terms;
     private long millis;
     private long loggedBytes;
+    private int largestRecordBytes;
+    private int largestFrameBytes;
 
     /** One engine. */
     final class Host {
@@ -55,6 +58,7 @@ final class Lockstep {
                 Turn saved = uncommitted.remove();
                 ByteString record = requireNonNull(saved.record());
                 loggedBytes += record.size();
+                largestRecordBytes = Math.max(largestRecordBytes, record.size());
                 log.apply(record);
                 saved.onCommit();
             }
@@ -68,6 +72,7 @@ final class Lockstep {
         private void send() {
             while (!delayed && !outbox.isEmpty()) {
                 Turn.Frame frame = outbox.remove();
+                largestFrameBytes = Math.max(largestFrameBytes, frame.bytes().size());
                 host(frame.shard()).engine.receive(frame.bytes());
             }
         }
@@ -151,6 +156,23 @@ final class Lockstep {
 
     long loggedBytes() {
         return loggedBytes;
+    }
+
+    int largestRecordBytes() {
+        return largestRecordBytes;
+    }
+
+    int largestFrameBytes() {
+        return largestFrameBytes;
+    }
+
+    /** Starts a new term on what a snapshot of the shard gives back, and returns the snapshot's size. */
+    int restart(int shard) throws IOException {
+        ByteString.Output snapshot = ByteString.newOutput();
+        requireNonNull(logs.get(shard)).snapshot().writeTo(snapshot);
+        logs.put(shard, ShardState.restore(snapshot.toByteString().newInput()));
+        elect(shard);
+        return snapshot.size();
     }
 
     long count(String counter) {

@@ -1,0 +1,33 @@
+package dev.tidelock.cluster.shard;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.engine.Limits;
+
+/** How much of the heap one shard's items and clients may take. Its other copies are taken to have as large a heap. */
+final class HeapShare {
+    /** A server usually has four stores: its leader's two, and two others'. Together they get a third. */
+    private static final int USUAL_SHARES = 12;
+
+    /** Failovers can make every copy a leader, with two stores. Even then they get only half. */
+    private static final int SHARES_PER_COPY = 4;
+
+    private static final long ROOM_FOR_ONE_READER = Limits.KEPT_BYTES + Limits.KEPT_BYTES / 4;
+
+    private HeapShare() {}
+
+    static long of(int shard, Catalog catalog, long heapBytes) {
+        Multiset<String> copies = HashMultiset.create();
+        catalog.dataShards().forEach(any -> copies.addAll(any.holders()));
+        return of(catalog.copies(shard).stream().mapToInt(copies::count).max().orElse(Shard.COPIES), heapBytes);
+    }
+
+    /** @param copies how many the most crowded of the shard's servers has */
+    static long of(int copies, long heapBytes) {
+        return Math.min(
+                Math.max(ROOM_FOR_ONE_READER, heapBytes / USUAL_SHARES),
+                heapBytes / SHARES_PER_COPY / Math.max(1, copies));
+    }
+}

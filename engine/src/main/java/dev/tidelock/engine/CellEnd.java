@@ -1,0 +1,60 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.model.Value;
+
+/** A memory cell. If its shard has no room at all, an empty one takes part in no step. */
+final class CellEnd extends OwnEnd {
+    private final Weight weight = new Weight();
+
+    CellEnd(EndStore store, Region region, int index) {
+        super(store, region, index);
+        var _ = weigh();
+    }
+
+    @Override
+    boolean isBlocked() {
+        return super.isBlocked() || isOverLimit();
+    }
+
+    @Override
+    boolean isOverLimit() {
+        return weight.isOverLimit() && store.content() == null;
+    }
+
+    @Override
+    void applied(Hold use, Effect.Use effect, boolean durable) {
+        if (weigh() || weight.isOverLimit()) {
+            changed();
+        }
+        super.applied(use, effect, durable);
+    }
+
+    private boolean weigh() {
+        Value content = store.content();
+        return weight.weigh(content == null ? 0 : content.heapBytes());
+    }
+
+    private final class Weight extends Budget.Holder {
+        Weight() {
+            super(region.part, Budget.Kind.ITEMS);
+        }
+
+        @Override
+        boolean isOverOwnLimit() {
+            return false;
+        }
+
+        @Override
+        boolean makesRoom() {
+            return region.emptiesBuffers;
+        }
+
+        @Override
+        void reviewed() {
+            changed();
+            region.part.noteActivity();
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package dev.tidelock.sim.cluster;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Session;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Legal uses that would fill a heap, a record or a frame. */
+class MemoryTest {
+    private static final int MEBIBYTE = 1 << 20;
+    private static final int LIMIT = 10 * MEBIBYTE;
+
+    /** With a limit this small, a notch is a mebibyte. One turn may add a record's worth. */
+    private static final int CEILING_MEBIBYTES = 10 + 16 + 5;
+
+    @Test
+    void smallItemsCountWithTheirObjects() {
+        Lockstep cluster = limited("(in, out) { fifo<1000000>(in, out) }", "");
+        Service in = cluster.open("in");
+        cluster.run(500, () -> {
+            in.session.done(in.completions());
+            IntStream.range(0, in.completions() < LIMIT / 64 ? 1000 : 0).forEach(_ -> in.put(Service.item(7)));
+        });
+        assertThat(in.completions()).isBetween(LIMIT / 100, LIMIT / 64);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 out=0 a=0 b=1", "in=0 out=0 a=1 b=0"})
+    void aBufferThatWasHeldBackWakesWhenAnotherIsEmptied(String placement) {
+        Lockstep cluster = limited("(in, out, a, b) { fifo<1000>(in, out) fifo<1000>(a, b) }", placement);
+        Service in = fill(cluster, "in", 11);
+        Service a = cluster.open("a");
+        cluster.run(500, () -> a.keepOpen(1, bytes(100_000)));
+        int heldAt = a.completions();
+        if (cluster.shardOf("b") == cluster.shardOf("in")) {
+            assertThat(heldAt).isBetween(10, 13);
+        }
+
+        drain(cluster, "out", in.completions());
+        cluster.run(100, () -> a.keepOpen(1, bytes(100)));
+        assertThat(a.completions()).isGreaterThan(heldAt + 5);
+    }
+
+    @Test
+    void aReaderThatWasHeldBackWakesWhenABufferIsEmptied() {
+        Lockstep cluster = limited("(in, out, a, b) { fifo<1000>(in, out) sync(a, b) }", "");
+        Service in = fill(cluster, "in", 11);
+        Service b = cluster.open("b");
+        IntStream.range(0, 5).forEach(_ -> b.take());
+        Service a = fill(cluster, "a", 5);
+        assertThat(a.completions()).isEqualTo(1);
+
+        drain(cluster, "out", in.completions());
+        assertThat(b.completions()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fifo<10>(a[i], b[i])",
+                "fifo1(a[i], b[i])",
+                "syncfifo1(a[i], b[i])",
+                "{ fifo1(a[i], m[i]) transformer<\"value\">(m[i], n[i]) fifo1(n[i], b[i]) }"
+            })
+    void veryManyHoldersStopAtACeilingAndCanAllBeEmptied(String each) {
+        int count = 50;
+        Lockstep cluster = limited("(a[1..50], b[1..50]) { for i = 1..50 " + each + " }", "");
+        List<Service> writers = each(count, index -> cluster.open("a[" + index + "]"));
+        writers.forEach(writer -> writer.put(text(MEBIBYTE - 100)));
+        cluster.run(200);
+        assertThat(completions(writers)).isBetween(10, CEILING_MEBIBYTES);
+
+        List<Service> readers = each(count, index -> cluster.open("b[" + index + "]"));
+        cluster.run(1000, () -> readers.forEach(reader -> reader.keepOpen(1)));
+        assertThat(readers).allMatch(reader -> reader.completions() == 1);
+    }
+
+    @Test
+    void veryManyReadersThatKeepOneItemEachStopAtACeiling() {
+        Lockstep cluster = limited("(in, out) { sync(in, out) }", "");
+        List<Service> readers = each(60, index -> cluster.open("out", "reader-" + index));
+        readers.forEach(Service::take);
+        Service in = fill(cluster, "in", 60);
+        assertThat(in.completions()).isBetween(10, CEILING_MEBIBYTES);
+
+        cluster.run(500, () -> readers.forEach(reader -> reader.session.done(reader.completions())));
+        assertThat(in.completions()).isEqualTo(60);
+    }
+
+    @Test
+    void clientsAreTurnedAwayOnceTheirLanesFillTheShard() {
+        Lockstep cluster = limited("(in, out) { sync(in, out) }", "");
+        List<Service> clients = each(30_000, index -> cluster.open("in", "client-" + index));
+        assertThat(clients.get(10_000).hears()).isEmpty();
+        assertThat(clients.getLast().hears()).containsExactly("TOO_MANY");
+
+        clients.subList(0, 5000).forEach(client -> client.session.forget());
+        assertThat(cluster.open("in", "late").hears()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fifo<10>", "syncfifo1"})
+    void aValueThatManyShareCountsOnceAlsoAfterARestart(String channel) throws IOException {
+        Lockstep cluster =
+                limited("(in, out[1..200], a, b) { fifo<10>(a, b) for i = 1..200 " + channel + "(in, out[i]) }", "");
+        assertThat(fill(cluster, "in", 1).completions()).isEqualTo(1);
+        assertThat(fill(cluster, "a", 3).completions()).isEqualTo(3);
+
+        assertThat(cluster.restart(0)).isLessThan(5 * MEBIBYTE);
+        cluster.host(0).engine.admin().limitStoredBytes(LIMIT);
+        assertThat(fill(cluster, "a", 9).completions()).isBetween(5, 7);
+        drain(cluster, "out[200]", 1);
+    }
+
+    @Test
+    void aValueThatManySplitBuffersShareDoesNotFloodTheirReadersShard() {
+        int count = 100;
+        String placement = IntStream.rangeClosed(1, count)
+                .mapToObj(index -> "out[" + index + "]=1")
+                .collect(joining(" ", "in=0 ", ""));
+        Lockstep cluster = limited("(in, out[1..100]) { for i = 1..100 fifo<10>(in, out[i]) }", placement);
+        cluster.host(1).engine.admin().limitStoredBytes(LIMIT);
+        fill(cluster, "in", 1);
+        long arrived = cluster.host(1).engine.admin().report().getFirst().ends().stream()
+                .filter(end -> end.kind() == End.Kind.POP)
+                .mapToLong(PartReport.EndReport::waiting)
+                .sum();
+        assertThat(arrived).isBetween(10L, 10L + 12 + 2 * 16);
+        assertThat(cluster.largestRecordBytes()).isLessThan(18 * MEBIBYTE);
+
+        List<Service> readers = each(count, index -> cluster.open("out[" + index + "]"));
+        cluster.run(2000, () -> readers.forEach(reader -> reader.keepOpen(1)));
+        assertThat(readers).allMatch(reader -> reader.completions() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 out=1", "in=1 out=0"})
+    void manyLargeItemsAtOnceMakeSmallRecordsAndFrames(String placement) {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", placement);
+        List<Service> writers = each(50, index -> cluster.open("in", "writer-" + index));
+        writers.forEach(writer -> writer.put(bytes(MEBIBYTE)));
+        cluster.run(50);
+        Service out = cluster.open("out");
+        writers.forEach(_ -> out.take());
+        cluster.runUntil(1000, () -> out.completions() == writers.size());
+        assertThat(cluster.largestRecordBytes()).isLessThan(12 * MEBIBYTE);
+        assertThat(cluster.largestFrameBytes()).isLessThan(5 * MEBIBYTE);
+    }
+
+    @Test
+    void aPutWhoseExpressionsMakeTooMuchInOneStepIsRefused() {
+        Lockstep cluster = new Lockstep(
+                "(in, out[1..80]) { for i = 1..80 { transformer<\"value\">(in, m[i]) fifo1(m[i], out[i]) } }", "");
+        Service in = cluster.open("in");
+        in.put(text(1_000_000));
+        in.put(text(10_000));
+        assertThat(in.hears()).containsExactly("1 refused", "2 completed");
+    }
+
+    @Test
+    void aStepThatWouldMoveTooMuchRefusesPutsUntilItFits() {
+        Lockstep cluster = new Lockstep(
+                "(a[1..33], b[1..33]) { for i = 1..33 fifo1(a[i], b[i]) for i = 2..33 syncdrain(a[1], a[i]) }", "");
+        List<Service> writers = each(33, index -> cluster.open("a[" + index + "]"));
+        writers.forEach(writer -> writer.put(bytes(Limits.VALUE_BYTES)));
+        List<Service> refused = writers.stream()
+                .filter(writer -> writer.hears().equals(List.of("1 refused")))
+                .toList();
+        assertThat(refused).hasSize(1);
+        assertThat(completions(writers)).isZero();
+
+        refused.getFirst().put(bytes(0));
+        cluster.run(50);
+        assertThat(completions(writers)).isEqualTo(33);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTimeoutDoesNotKeepAnEndedRequestsCallerAlive(boolean completes) {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
+        if (completes) {
+            cluster.open("out").take();
+        }
+        WeakReference<Service> caller = putAndLeave(cluster, completes);
+        cluster.run(50);
+        System.gc();
+        assertThat(caller.refersTo(null)).isTrue();
+        cluster.run(1);
+    }
+
+    private static WeakReference<Service> putAndLeave(Lockstep cluster, boolean completes) {
+        Service in = cluster.open("in");
+        in.session.put(1, Service.item(1), Duration.ofMinutes(10).toNanos());
+        assertThat(in.hears()).hasSize(completes ? 1 : 0);
+        in.session.close();
+        return new WeakReference<>(in);
+    }
+
+    private static Lockstep limited(String definition, String placement) {
+        Lockstep cluster = new Lockstep(definition, placement);
+        cluster.host(0).engine.admin().limitStoredBytes(LIMIT);
+        return cluster;
+    }
+
+    /** Offers so many items of a mebibyte, as a new client. */
+    private static Service fill(Lockstep cluster, String port, int items) {
+        Service writer = cluster.open(port, "writer-" + cluster.millis());
+        IntStream.rangeClosed(1, items).forEach(seq -> writer.session.put(seq, bytes(MEBIBYTE), Session.NO_TIMEOUT));
+        cluster.run(200);
+        return writer;
+    }
+
+    private static void drain(Lockstep cluster, String port, int items) {
+        Service reader = cluster.open(port);
+        cluster.run(2000, () -> reader.keepOpen(1));
+        assertThat(reader.completions()).isGreaterThanOrEqualTo(items);
+    }
+
+    private static List<Service> each(int count, IntFunction<Service> open) {
+        return IntStream.rangeClosed(1, count).mapToObj(open).toList();
+    }
+
+    private static int completions(List<Service> services) {
+        return services.stream().mapToInt(Service::completions).sum();
+    }
+
+    private static Value bytes(int size) {
+        return new Value(ByteString.copyFrom(new byte[size]), true);
+    }
+
+    private static Value text(int size) {
+        return Value.json('"' + "x".repeat(size - 2) + '"');
+    }
+}
