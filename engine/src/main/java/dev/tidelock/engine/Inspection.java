@@ -108,6 +108,6 @@ final class Inspection {
     }
 
     private static boolean isOverLimit(LiveEnd end) {
-        return end.kind().sink() && end instanceof OwnEnd own && own.isOverLimit();
+        return end.kind() != End.Kind.POP && end instanceof OwnEnd own && own.isOverLimit();
     }
 }
