@@ -92,8 +92,9 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
 
     private Why.Cause overLimit(String name, int shard) {
         String text = deployment.layout().ports().containsKey(name)
-                ? "a client of " + place(name) + " keeps as many bytes as it may, and takes no more until it says done"
-                : "buffer " + name + " holds as many bytes as it may, until items are taken";
+                ? "a client of " + place(name)
+                        + " keeps as many bytes as it may, until it says done or its shard has room"
+                : name + " holds as many bytes as it may, until items are taken from it or from others on its shard";
         return new Why.Cause("over-limit", name, leaders.lastKnown(shard), text);
     }
 
