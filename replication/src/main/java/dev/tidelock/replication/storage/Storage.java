@@ -84,6 +84,7 @@ public final class Storage implements Closeable {
                 disk.move(store.folder(store.index()), aside);
             } else {
                 admitLoss(damage);
+                disk.delete(aside);
                 disk.move(data, aside);
             }
         }
@@ -121,15 +122,18 @@ public final class Storage implements Closeable {
         return LogSurvey.take(disk, data.resolve("log"), options.segmentBytes(), coveredIndex, reader);
     }
 
-    /** Saves the mark before the evidence goes, and makes room for what will be set aside. */
+    /** Saves the mark before the evidence goes. */
     private void admitLoss(String damage) throws IOException {
         if (!options.repair()) {
             throw new DamagedException(damage);
         }
         LOG.error("{}. What depends on it goes to {}, and must come from the other copies.", damage, aside);
-        disk.replace(directory.resolve(INCOMPLETE), new byte[0]);
-        incomplete = true;
-        disk.delete(aside);
+        if (!incomplete) {
+            // What is there belongs to a loss that has been made good.
+            disk.delete(aside);
+            disk.replace(directory.resolve(INCOMPLETE), new byte[0]);
+            incomplete = true;
+        }
     }
 
     public Log log() {
