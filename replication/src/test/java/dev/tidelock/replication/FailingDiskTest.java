@@ -4,6 +4,7 @@ import static dev.tidelock.replication.Await.eventually;
 import static dev.tidelock.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.replication.storage.FakeDisk.Fault;
 import dev.tidelock.replication.storage.FakeDisk.Operation;
@@ -12,9 +13,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole groups on disks that fail, and then lose power. */
 class FailingDiskTest extends ClusterTest {
@@ -35,11 +36,13 @@ class FailingDiskTest extends ClusterTest {
         cluster.start("a", "b", "c");
     }
 
-    @Test
-    void recordsThatFollowAFailedFsyncOnEveryServerSurviveAPowerCut() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsThatFollowAFailedFsyncSurviveAPowerCutOnEveryServer(boolean leaderFailsToo) throws IOException {
         cluster.assertAllAgree();
-        disks.values()
-                .forEach(disk -> disk.inject(call -> call.operation() == Operation.SYNC ? Fault.ERROR : Fault.NONE));
+        String spared = leaderFailsToo ? "" : cluster.leader().id();
+        disks.forEach((id, disk) -> disk.inject(
+                call -> call.operation() == Operation.SYNC && !id.equals(spared) ? Fault.ERROR : Fault.NONE));
         int acknowledged = cluster.acknowledged.size();
         cluster.offer(cluster.leader(), 1, 64 << 10);
         assertThat(cluster.acknowledged).hasSize(acknowledged);
@@ -48,6 +51,10 @@ class FailingDiskTest extends ClusterTest {
         cluster.assertAllAgree();
         losePowerEverywhere();
         cluster.assertAllAgree();
+        for (var disk : disks.entrySet()) {
+            assertThat(disk.getValue().kind(cluster.folder(disk.getKey()).resolve("damaged")))
+                    .isEqualTo(Disk.Kind.NOTHING);
+        }
     }
 
     @ParameterizedTest
