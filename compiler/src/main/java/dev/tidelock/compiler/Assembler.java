@@ -1,5 +1,6 @@
 package dev.tidelock.compiler;
 
+import dev.tidelock.automaton.Absences;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
@@ -179,10 +180,17 @@ final class Assembler {
 
     private List<Part> parts(String name, long deployment) {
         SortedMap<Integer, List<Fragment>> fragments = new TreeMap<>();
+        Map<Integer, List<String>> savingPorts = new HashMap<>();
         for (SortedMap<Integer, Draft> region : drafts.values()) {
-            int rank = 0;
+            List<Fragment> finished = new ArrayList<>();
             for (Draft draft : Ranking.order(region)) {
-                fragments.computeIfAbsent(draft.shard, _ -> new ArrayList<>()).add(Simplifier.finish(draft, rank++));
+                finished.add(Simplifier.finish(draft, finished.size()));
+                fragments.computeIfAbsent(draft.shard, _ -> new ArrayList<>()).add(finished.getLast());
+            }
+            for (String port : Absences.portsIn(finished, true)) {
+                savingPorts
+                        .computeIfAbsent(portShards.get(port), _ -> new ArrayList<>())
+                        .add(port);
             }
         }
         Map<Integer, List<Buffer>> buffersByShard = new HashMap<>();
@@ -199,7 +207,8 @@ final class Assembler {
                         deployment,
                         shard.getKey(),
                         List.copyOf(shard.getValue()),
-                        List.copyOf(buffersByShard.getOrDefault(shard.getKey(), List.of()))))
+                        List.copyOf(buffersByShard.getOrDefault(shard.getKey(), List.of())),
+                        List.copyOf(savingPorts.getOrDefault(shard.getKey(), List.of()))))
                 .toList();
     }
 

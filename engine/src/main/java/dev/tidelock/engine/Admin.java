@@ -1,6 +1,5 @@
 package dev.tidelock.engine;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -52,15 +51,6 @@ public interface Admin {
      * and client that holds over {@link Limits#MODEST_BYTES} waits, and if there are very many, so do smaller ones.
      */
     void limitStoredBytes(long bytes);
-
-    /**
-     * What the next leader should know: the clients that will have requests to repeat and, if the term is over, the
-     * ports at which nobody will. A leader may get no chance to speak then, so it is also asked now and then.
-     */
-    ByteString farewell(boolean termIsOver);
-
-    /** Lets an earlier term's farewell decide how long steps that rest on the absence of requests wait. */
-    void hearFarewell(ByteString farewell);
 
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();

@@ -9,11 +9,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's operations on one port. Those that wait live only here, in the leader's memory; those that are settled
- * are in the ledger.
+ * One client's operations on one port. Those that are settled are in the ledger. Those that wait live only here, in the
+ * leader's memory, unless the port {@linkplain DurableWaiting saves} them.
  */
 final class ClientLane extends Lane {
     final Ledger ledger;
@@ -25,13 +26,17 @@ final class ClientLane extends Lane {
     final Chore sweep;
 
     private final KeptOutcomes kept;
+    private final @Nullable DurableWaiting durable;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
-    /** Whether some requests wait behind one that has not arrived. */
+    /** Whether some requests wait behind one that has not arrived, and the client is there to send it. */
     private boolean interrupted;
+
+    /** Whether requests wait only for the client to say done. */
+    private boolean heldBack;
 
     ClientLane(PortEnd port, Ledger ledger) {
         super(port, ledger.lane());
@@ -43,7 +48,49 @@ final class ClientLane extends Lane {
         this.kept = new KeptOutcomes(this);
         this.sweep = new Chore(part.context.sweeping::add, this::sweep);
         this.cursor = ledger.nextSeq();
+        // A redeploy may have left saved requests at a port that no longer needs them saved.
+        boolean saves = part.savesRequestsAt(port.definition.name())
+                || !ledger.savedRequests().isEmpty();
+        this.durable = saves ? new DurableWaiting(this) : null;
         kept.weigh();
+    }
+
+    /** The part has begun to run, under a new leader or after a deploy or a freeze. */
+    void start() {
+        if (durable != null) {
+            durable.restore();
+        }
+        forgetIfBlank();
+    }
+
+    /** The part has stopped running. Saved requests stay in its log, unless it is discarded. */
+    void stop() {
+        endSessions(Problem.NO_SUCH_PORT, "the connector is being changed");
+        withdrawDetached();
+        if (durable != null && !part.isAlive()) {
+            durable.discard();
+        }
+    }
+
+    boolean savesRequests() {
+        return durable != null;
+    }
+
+    void saveChanges() {
+        if (durable != null) {
+            durable.saveChanges();
+        }
+    }
+
+    void join(PortSession session) {
+        sessions.add(session);
+        noteSign();
+    }
+
+    void leave(PortSession session) {
+        sessions.remove(session);
+        noteSign();
+        forgetIfBlank();
     }
 
     @Override
@@ -64,11 +111,7 @@ final class ClientLane extends Lane {
     @Override
     void refresh() {
         super.refresh();
-        if (interrupted != (waiting.count() > arrived())) {
-            interrupted = !interrupted;
-            port.lanesInterrupted += interrupted ? 1 : -1;
-            port.changed();
-        }
+        reviewDoubts();
     }
 
     /** The unsettled operations before the first that has not arrived. */
@@ -78,13 +121,18 @@ final class ClientLane extends Lane {
 
     /** Lets a request wait that {@link Admission} has let through. */
     void admit(PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
+        if (durable != null) {
+            durable.beforeAsking(seq);
+        }
         waiting.add(session, seq, value);
         session.noteWaiting(seq);
-        part.repeats.noteHeard(this);
         refresh();
         part.noteActivity();
         if (timeoutNanos != Session.NO_TIMEOUT) {
             timeouts.start(session, waiting.own(seq), timeoutNanos);
+        }
+        if (durable != null) {
+            durable.asked(seq, timeoutNanos);
         }
     }
 
@@ -146,7 +194,7 @@ final class ClientLane extends Lane {
 
     void forget() {
         endSessions(Problem.FORGOTTEN, "the client has been erased");
-        part.repeats.noteHeard(this);
+        withdrawDetached();
         part.write(new Effect.Done(port.store.index(), id, position() - 1));
         erase();
     }
@@ -157,6 +205,28 @@ final class ClientLane extends Lane {
         if (request.sessions().isEmpty() && request.seq >= cursor) {
             drop(request.seq);
             refresh();
+            forgetIfBlank();
+        }
+        if (durable != null) {
+            durable.changed(request.seq);
+        }
+    }
+
+    /** Ends the wait of every session that is detached. */
+    void withdrawDetached() {
+        withdrawDetached((_, _) -> true);
+    }
+
+    void withdrawDetached(BiPredicate<PortSession, Request> due) {
+        if (durable == null) {
+            return;
+        }
+        for (Request request : waiting.of(PortSession::isDetached, 0, Long.MAX_VALUE)) {
+            for (PortSession session : List.copyOf(request.sessions())) {
+                if (session.isDetached() && due.test(session, request)) {
+                    withdraw(session, request);
+                }
+            }
         }
     }
 
@@ -168,7 +238,6 @@ final class ClientLane extends Lane {
             listeners.get(index).answer(seq, outcome, durable);
         }
         waiting.settled(seq);
-        port.noteRequestEnded();
         kept.weigh();
         if (!onceReleased.isEmpty() || timeouts.isFirstExpired()) {
             sweep.schedule();
@@ -188,9 +257,29 @@ final class ClientLane extends Lane {
         sweep.schedule();
     }
 
+    private void noteSign() {
+        if (durable != null) {
+            durable.noteSign();
+            reviewDoubts();
+        }
+    }
+
+    /** Tells the port whether it looks as if no request waited here, though one does or is about to. */
+    private void reviewDoubts() {
+        if (interrupted != (waiting.count() > arrived() && !sessions.isEmpty())) {
+            interrupted = !interrupted;
+            port.lanesInterrupted += interrupted ? 1 : -1;
+            port.changed();
+        }
+        if (heldBack != (kept.isOverLimit() && arrived() > 0)) {
+            heldBack = !heldBack;
+            port.lanesOverLimit += heldBack ? 1 : -1;
+            port.changed();
+        }
+    }
+
     private void drop(long seq) {
         waiting.drop(seq);
-        port.noteRequestEnded();
         offered = Math.min(offered, seq);
     }
 
@@ -199,8 +288,7 @@ final class ClientLane extends Lane {
         List<Runnable> due = onceReleased;
         onceReleased = new ArrayList<>(0);
         due.forEach(Runnable::run);
-        // After a failover or a freeze, a blank lane is the only sign that a first take is about to be repeated.
-        if (isBlank() && part.isRunning() && !part.repeats.areAwaitedAt(port) && port.lane(id) == this) {
+        if (isBlank() && part.isRunning() && port.lane(id) == this) {
             erase();
         }
     }
@@ -211,6 +299,6 @@ final class ClientLane extends Lane {
     }
 
     private boolean isBlank() {
-        return position() == 1 && sessions.isEmpty() && !isInDoubt();
+        return position() == 1 && sessions.isEmpty() && waiting.count() == 0 && !isInDoubt();
     }
 }

@@ -81,6 +81,11 @@ final class Context {
         recordIsUrgent |= urgent;
     }
 
+    /** Has the record cut as soon as may be, though nobody waits to hear of it. */
+    void hurryRecord() {
+        recordIsUrgent = true;
+    }
+
     /** The number of the record that effects are joining now. */
     long openRecord() {
         return recordsCut + 1;

@@ -4,6 +4,8 @@ package dev.tidelock.engine;
 enum Counter {
     STEPS,
     NEGOTIATED_STEPS,
+    RESTORED_REQUESTS,
+    LAPSED_REQUESTS,
     REFUSALS,
     ROUNDS,
     SHORT_PREFIXES,

@@ -14,8 +14,8 @@ public interface Engine {
      * Opens a session for a client on a port. The caller hears {@link Caller#opened} or {@link Caller#failed} first,
      * but requests may follow at once.
      *
-     * @param resume whether the client has restarted: its other sessions on the port are ended, and {@code opened}
-     *     waits until none of its operations is in doubt
+     * @param resume whether the client has restarted: its other sessions on the port are ended, its saved requests are
+     *     withdrawn, and {@code opened} waits until none of its operations is in doubt
      */
     Session open(String connector, String port, String client, boolean resume, Caller caller);
 

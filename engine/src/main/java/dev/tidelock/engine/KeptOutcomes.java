@@ -19,13 +19,11 @@ final class KeptOutcomes extends Budget.Holder {
         lane.part.account.add(Budget.Kind.CLIENTS, laneBytes());
     }
 
-    /** To be called when outcomes have come or gone. */
+    /** To be called when outcomes have come or gone, and before the lane is refreshed. */
     void weigh() {
         lane.part.keptBytes += lane.ledger.keptBytes() - valueBytes;
         valueBytes = lane.ledger.keptBytes();
-        if (weigh(lane.ledger.heapBytes())) {
-            tellPort();
-        }
+        weigh(lane.ledger.heapBytes());
     }
 
     @Override
@@ -33,10 +31,6 @@ final class KeptOutcomes extends Budget.Holder {
         weigh();
         super.close();
         lane.part.account.add(Budget.Kind.CLIENTS, -laneBytes());
-        if (isOverLimit()) {
-            lane.port.lanesOverLimit--;
-            lane.port.changed();
-        }
     }
 
     @Override
@@ -53,14 +47,8 @@ final class KeptOutcomes extends Budget.Holder {
 
     @Override
     void reviewed() {
-        tellPort();
         lane.refresh();
         lane.part.noteActivity();
-    }
-
-    private void tellPort() {
-        lane.port.lanesOverLimit += isOverLimit() ? 1 : -1;
-        lane.port.changed();
     }
 
     private long laneBytes() {

@@ -24,8 +24,8 @@ final class Leader implements Engine {
     private final Parts parts;
     private final Context context;
 
-    Leader(Store store, long term, long nowNanos, long outageNanos) {
-        parts = new Parts(store, term, nowNanos, outageNanos);
+    Leader(Store store, long term, long nowNanos) {
+        parts = new Parts(store, term, nowNanos);
         context = parts.context;
     }
 

@@ -2,6 +2,7 @@ package dev.tidelock.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.automaton.Absences;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -9,10 +10,11 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +32,6 @@ final class LivePart {
     final Context context;
     final PartStore store;
     final Budget.Account account;
-    final Repeats repeats;
     final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
     long waitingBytes;
     long keptBytes;
@@ -40,6 +41,7 @@ final class LivePart {
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
     private final Map<String, BufferHalf> halves = new LinkedHashMap<>();
     private final Set<Region> resting = new LinkedHashSet<>();
+    private final Set<String> savingPorts;
     private final Chore rest;
     private long idleSteps;
     private boolean removed;
@@ -49,7 +51,7 @@ final class LivePart {
         this.store = store;
         store.sharing().count(store.ends());
         this.account = context.budget.new Account(store.sharing());
-        this.repeats = new Repeats(context, ports.values());
+        this.savingPorts = savingPorts(store.part());
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
         Map<String, Buffer> buffers = new HashMap<>();
@@ -71,7 +73,22 @@ final class LivePart {
             context.count(Counter.RECOVERED_COMMITS);
             region(commit.round().region()).commits.keep(commit);
         }
+        if (isRunning()) {
+            forEachClient(ClientLane::start);
+        }
         noteActivity();
+    }
+
+    /** A part that was stored without them knows only its own rules, so it has to expect a reason across every cut. */
+    private static Set<String> savingPorts(Part part) {
+        if (part.savingPorts() != null) {
+            return Set.copyOf(part.savingPorts());
+        }
+        Set<String> ports = new HashSet<>();
+        for (Fragment fragment : part.fragments()) {
+            ports.addAll(Absences.portsIn(List.of(fragment), fragment.cuts().isEmpty()));
+        }
+        return ports;
     }
 
     long deployment() {
@@ -90,8 +107,8 @@ final class LivePart {
         return ends.get(index);
     }
 
-    Collection<PortEnd> ports() {
-        return ports.values();
+    boolean savesRequestsAt(String port) {
+        return savingPorts.contains(port);
     }
 
     @Nullable
@@ -137,17 +154,16 @@ final class LivePart {
         if (stage == Stage.DISCARDED) {
             account.close();
         }
+        forEachClient(ClientLane::saveChanges);
         write(new Effect.Enter(stage));
         if (stage == Stage.RUNNING) {
-            repeats.awaitAfterFreeze();
+            forEachClient(ClientLane::start);
         } else {
             for (Region region : regions.values()) {
                 region.decider.giveUp();
                 region.voter.pledges.endAll();
             }
-            for (PortEnd port : ports.values()) {
-                port.lanes().forEach(lane -> lane.endSessions(Problem.NO_SUCH_PORT, "the connector is being changed"));
-            }
+            forEachClient(ClientLane::stop);
         }
         ends.forEach(LiveEnd::changed);
     }
@@ -232,6 +248,10 @@ final class LivePart {
         } else {
             region(message.getRegion()).receive(neighbour, message);
         }
+    }
+
+    private void forEachClient(Consumer<ClientLane> work) {
+        ports.values().forEach(port -> port.lanes().forEach(work));
     }
 
     private BufferHalf half(String buffer) {

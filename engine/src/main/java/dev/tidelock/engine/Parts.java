@@ -1,6 +1,5 @@
 package dev.tidelock.engine;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.PartStore;
@@ -25,9 +24,9 @@ final class Parts implements Admin, Links.Listener {
     private final Map<Long, LivePart> parts = new LinkedHashMap<>();
     private final Map<String, List<LivePart>> byConnector = new HashMap<>();
 
-    Parts(Store store, long term, long nowNanos, long outageNanos) {
+    Parts(Store store, long term, long nowNanos) {
         context = new Context(store, term, nowNanos, this);
-        store.parts().forEach(part -> add(part).repeats.awaitAfterFailover(outageNanos));
+        store.parts().forEach(this::add);
         keepLinks();
     }
 
@@ -67,7 +66,6 @@ final class Parts implements Admin, Links.Listener {
             PartStore store = context.journal.install(part);
             Holdings.fill(store, holdings, effect -> context.journal.write(store, effect));
             LivePart live = add(store);
-            live.repeats.awaitAfterFreeze();
             keepLinks();
             live.neighbours().forEach(live::greet);
         }
@@ -147,16 +145,6 @@ final class Parts implements Admin, Links.Listener {
     @Override
     public void limitStoredBytes(long bytes) {
         context.budget.limit(bytes);
-    }
-
-    @Override
-    public ByteString farewell(boolean termIsOver) {
-        return Farewell.compose(parts.values(), context.self.term(), termIsOver);
-    }
-
-    @Override
-    public void hearFarewell(ByteString farewell) {
-        Farewell.heed(farewell, parts, context.self.term());
     }
 
     @Override

@@ -15,19 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
 final class PortEnd extends OwnEnd {
-    /** A port is idle after a whole period without a request. */
-    private static final long PERIOD_MILLIS = 1000;
-
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
-    private final Chore age;
     private int nextLane;
-    private int periodsUntilIdle;
 
-    /** Lanes that keep as many bytes as they may. */
+    /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
 
-    /** Lanes in which a later operation shows that an earlier one is on its way. */
+    /** Lanes of connected clients in which a later operation shows that an earlier one is on its way. */
     int lanesInterrupted;
 
     /** An earlier leader pledged the port, and what was committed under that is not known yet. */
@@ -35,7 +30,6 @@ final class PortEnd extends OwnEnd {
 
     PortEnd(EndStore store, Region region, int index) {
         super(store, region, index);
-        age = new Chore(region.context.timers.afterMillis(PERIOD_MILLIS), this::age);
         for (Ledger ledger : store.ledgers()) {
             add(ledger);
         }
@@ -59,23 +53,10 @@ final class PortEnd extends OwnEnd {
     }
 
     void forget(ClientLane lane) {
+        lane.saveChanges();
         clients.remove(lane.ledger.client());
         lanes.remove(lane.id);
         region.part.write(new Effect.ForgetClient(store.index(), lane.id));
-    }
-
-    void noteRequestEnded() {
-        periodsUntilIdle = 2;
-        age.schedule();
-    }
-
-    /** Whether no client would have anything to repeat here if the term ended now, and none is likely to ask soon. */
-    boolean isIdle() {
-        return periodsUntilIdle == 0
-                && region.part.isRunning()
-                && !region.part.repeats.areAwaitedAt(this)
-                && region.context.isSaved(changedInRecord)
-                && lanes.values().stream().allMatch(lane -> lane.waiting.count() == 0);
     }
 
     @Override
@@ -94,10 +75,9 @@ final class PortEnd extends OwnEnd {
         return recalling || super.isBlocked();
     }
 
-    /** Just after a failover, clients have yet to repeat what they were waiting for. */
     @Override
     boolean isKnown() {
-        return !isOverLimit() && lanesInterrupted == 0 && (lanes.isEmpty() || !region.part.repeats.areAwaitedAt(this));
+        return !isOverLimit() && lanesInterrupted == 0;
     }
 
     @Override
@@ -109,12 +89,6 @@ final class PortEnd extends OwnEnd {
     void applied(Hold use, Effect.Use effect, boolean durable) {
         ((ClientLane) requireNonNull(use.lane())).settled(use.index(), effect, durable);
         super.applied(use, effect, durable);
-    }
-
-    private void age() {
-        if (--periodsUntilIdle > 0) {
-            age.schedule();
-        }
     }
 
     private void add(Ledger ledger) {

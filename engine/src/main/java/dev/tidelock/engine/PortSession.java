@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection of a client to its lane. Everything that it tells its caller waits for a commit, unless durable. */
+/**
+ * One connection of a client to its lane. Everything that it tells its caller waits for a commit, unless durable. Where
+ * requests are saved, a session that is detached goes on waiting for them in its client's place.
+ */
 final class PortSession implements Session {
     /** Longer timeouts are cut to this, which keeps deadlines clear of overflow. */
     private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
@@ -21,7 +24,9 @@ final class PortSession implements Session {
     final Request plainTake = Request.shared(alone);
 
     private final Context context;
-    private final Caller caller;
+
+    /** Null once it is to hear nothing more. */
+    private @Nullable Caller caller;
 
     /** Null before the session has opened, and after it has ended. */
     private @Nullable ClientLane lane;
@@ -31,13 +36,21 @@ final class PortSession implements Session {
 
     private long ticket;
     private boolean announced;
-    private boolean closed;
+    private boolean detached;
     private long lowestSeq = Long.MAX_VALUE;
     private long highestSeq;
 
-    PortSession(Context context, Caller caller) {
+    PortSession(Context context, @Nullable Caller caller) {
         this.context = context;
         this.caller = caller;
+    }
+
+    /** Stands for a session that asked for saved requests under an earlier leader or deployment. */
+    static PortSession restored(Context context, long ticket) {
+        PortSession session = new PortSession(context, null);
+        session.ticket = ticket;
+        session.detached = true;
+        return session;
     }
 
     void open(PortEnd port, String client, boolean resume) {
@@ -52,9 +65,10 @@ final class PortSession implements Session {
         }
         if (resume) {
             opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
+            opened.withdrawDetached();
         }
         lane = opened;
-        opened.sessions.add(this);
+        opened.join(this);
         if (resume) {
             opened.whenNotHeld(() -> announce(port));
         } else {
@@ -70,7 +84,7 @@ final class PortSession implements Session {
     @Override
     public void withdraw(long seq) {
         ClientLane open = lane;
-        if (open != null && open.waiting.get(seq) != null) {
+        if (open != null && ticket != 0 && open.waiting.get(seq) != null) {
             Request request = open.waiting.own(seq);
             request.sessions().stream()
                     .filter(session -> session.ticket == ticket)
@@ -114,7 +128,7 @@ final class PortSession implements Session {
     public void cancel() {
         ClientLane open = lane;
         if (open != null) {
-            open.waiting.of(this, lowestSeq, highestSeq).forEach(request -> open.timeouts.expire(this, request));
+            requests(open).forEach(request -> open.timeouts.expire(this, request));
         }
     }
 
@@ -133,13 +147,22 @@ final class PortSession implements Session {
 
     @Override
     public void close() {
-        closed = true;
+        caller = null;
         end();
     }
 
     @Override
     public void detach() {
+        detached = lane == null ? detached : lane.savesRequests();
         close();
+    }
+
+    boolean isDetached() {
+        return detached;
+    }
+
+    long ticket() {
+        return ticket;
     }
 
     void noteWaiting(long seq) {
@@ -148,6 +171,9 @@ final class PortSession implements Session {
     }
 
     void answer(long seq, Effect.Use outcome, boolean durable) {
+        if (caller == null) {
+            return;
+        }
         if (durable && announced) {
             context.closing.add(new Answers(seq, outcome));
         } else if (gathering == null || !gathering.extend(seq, outcome)) {
@@ -163,7 +189,7 @@ final class PortSession implements Session {
     void fail(Problem problem, String message) {
         end();
         tell(listener -> {
-            closed = true;
+            caller = null;
             listener.failed(problem, message);
         });
     }
@@ -175,7 +201,7 @@ final class PortSession implements Session {
     void tell(boolean urgent, Consumer<Caller> message) {
         gathering = null;
         context.afterCommit(urgent, () -> {
-            if (!closed) {
+            if (caller != null) {
                 message.accept(caller);
             }
         });
@@ -211,15 +237,20 @@ final class PortSession implements Session {
 
     private void end() {
         if (lane != null) {
-            withdrawAll(lane);
-            lane.sessions.remove(this);
-            lane.forgetIfBlank();
+            if (!detached) {
+                withdrawAll(lane);
+            }
+            lane.leave(this);
             lane = null;
         }
     }
 
     private void withdrawAll(ClientLane open) {
-        open.waiting.of(this, lowestSeq, highestSeq).forEach(request -> open.withdraw(this, request));
+        requests(open).forEach(request -> open.withdraw(this, request));
+    }
+
+    private List<Request> requests(ClientLane open) {
+        return open.waiting.of(this::equals, lowestSeq, highestSeq);
     }
 
     /** Answers to consecutive operations, which wait for the same record. */
@@ -239,7 +270,7 @@ final class PortSession implements Session {
 
         @Override
         public void run() {
-            for (int index = 0; index < outcomes.size() && !closed; index++) {
+            for (int index = 0; index < outcomes.size() && caller != null; index++) {
                 Effect.Use outcome = outcomes.get(index);
                 String refusal = outcome.refusal();
                 if (refusal == null) {

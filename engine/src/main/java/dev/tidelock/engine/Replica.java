@@ -33,7 +33,7 @@ final class Replica implements ShardState {
     }
 
     @Override
-    public Engine lead(long term, long nowNanos, long outageNanos) {
-        return new Leader(store.copy(), term, nowNanos, outageNanos);
+    public Engine lead(long term, long nowNanos) {
+        return new Leader(store.copy(), term, nowNanos);
     }
 }

@@ -3,13 +3,14 @@ package dev.tidelock.engine;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An operation that is not settled, with the sessions that wait for its answer. */
 final class Request {
     private static final long ANY_SEQ = -1;
 
-    private record Timeout(PortSession session, Timers.Timer timer) {}
+    private record Timeout(PortSession session, long nanos, Timers.Timer timer) {}
 
     final long seq;
 
@@ -23,7 +24,9 @@ final class Request {
     /** Its timeout has passed, so it is refused as soon as it is first in its lane and not held. */
     boolean expired;
 
+    /** In the order in which they asked. */
     private List<PortSession> sessions = List.of();
+
     private List<Timeout> timeouts = List.of();
 
     Request(long seq, long fingerprint) {
@@ -63,17 +66,33 @@ final class Request {
     }
 
     /** The timer is cancelled when the session stops waiting, or it would keep the session and its caller alive. */
-    void keep(PortSession session, Timers.Timer timer) {
+    void keep(PortSession session, long timeoutNanos, Timers.Timer timer) {
         if (timeouts.isEmpty()) {
             timeouts = new ArrayList<>(1);
         }
-        timeouts.add(new Timeout(session, timer));
+        timeouts.add(new Timeout(session, timeoutNanos, timer));
     }
 
+    /** The last that the session gave. */
+    long timeoutNanos(PortSession session) {
+        for (Timeout timeout : timeouts.reversed()) {
+            if (timeout.session() == session) {
+                return timeout.nanos();
+            }
+        }
+        return Session.NO_TIMEOUT;
+    }
+
+    /** The session asks no longer, and nor do detached ones that asked before it. */
     void remove(PortSession session) {
-        sessions = sessions.stream().filter(other -> other != session).toList();
+        List<PortSession> earlier = sessions.subList(0, Math.max(0, sessions.indexOf(session)));
+        removeIf(other -> other == session || (other.isDetached() && earlier.contains(other)));
+    }
+
+    void removeIf(Predicate<PortSession> gone) {
+        sessions = sessions.stream().filter(gone.negate()).toList();
         for (int index = timeouts.size() - 1; index >= 0; index--) {
-            if (timeouts.get(index).session() == session) {
+            if (gone.test(timeouts.get(index).session())) {
                 timeouts.remove(index).timer().cancel();
             }
         }

@@ -30,14 +30,8 @@ public interface ShardState {
     /**
      * Starts an engine on a private copy of this state, which must include every record of earlier terms. The engine
      * runs ahead of the log, and is dropped, with its sessions, when the term ends.
-     *
-     * @param outageNanos how long ago the shard stopped serving, or 0 if that is not known
      */
-    Engine lead(long term, long nowNanos, long outageNanos);
-
-    default Engine lead(long term, long nowNanos) {
-        return lead(term, nowNanos, 0);
-    }
+    Engine lead(long term, long nowNanos);
 
     /** The state at one point of the log. */
     interface Snapshot {

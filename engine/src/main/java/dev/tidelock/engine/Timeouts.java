@@ -17,7 +17,7 @@ final class Timeouts {
     }
 
     void start(PortSession session, Request request, long timeoutNanos) {
-        request.keep(session, context.timers.after(timeoutNanos, () -> expire(session, request)));
+        request.keep(session, timeoutNanos, context.timers.after(timeoutNanos, () -> expire(session, request)));
     }
 
     void expire(PortSession session, Request request) {
@@ -34,7 +34,7 @@ final class Timeouts {
                             request.seq < lane.cursor || lane.port.recalling
                                     ? "its step is in doubt"
                                     : "an earlier seq is still waiting"));
-            request.keep(session, grace);
+            request.keep(session, 0, grace);
         }
     }
 

@@ -1,9 +1,11 @@
 package dev.tidelock.engine;
 
+import com.google.common.collect.Iterables;
 import dev.tidelock.engine.store.Ring;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,12 +73,12 @@ final class Waiting {
         put(seq, new Request(seq, fingerprint));
     }
 
-    /** The requests from {@code firstSeq} to {@code lastSeq} for which the session waits. */
-    List<Request> of(PortSession session, long firstSeq, long lastSeq) {
+    /** The requests from {@code firstSeq} to {@code lastSeq} for which such a session waits. */
+    List<Request> of(Predicate<PortSession> wanted, long firstSeq, long lastSeq) {
         List<Request> found = new ArrayList<>();
         for (long seq = Math.max(firstSeq, requests.start()); seq <= Math.min(lastSeq, requests.end()); seq++) {
             Request request = requests.get(seq);
-            if (request != null && request.sessions().contains(session)) {
+            if (request != null && Iterables.any(request.sessions(), wanted::test)) {
                 found.add(own(seq));
             }
         }

@@ -29,7 +29,7 @@ class BlankClientsTest {
         List<End> ends =
                 List.of(new End(End.Kind.PUT, "in", 0, false, null), new End(End.Kind.TAKE, "out", 0, true, null));
         Fragment fragment = new Fragment(0, 1, 0, List.of("in"), List.of(), ends, List.of());
-        engine.admin().install(new Part("c", 1, 1, List.of(fragment), List.of()), List.of(), () -> {});
+        engine.admin().install(new Part("c", 1, 1, List.of(fragment), List.of(), List.of("out")), List.of(), () -> {});
         run(MOMENT);
     }
 
@@ -66,20 +66,20 @@ class BlankClientsTest {
     }
 
     @Test
-    void aFirstTakeIsAwaitedAfterAFailover() {
-        assertAwaitsFirstTakeAfter(this::failOver);
+    void aFirstTakeOutlivesAFailover() {
+        assertFirstTakeOutlives(this::failOver);
     }
 
     @Test
-    void aFirstTakeIsAwaitedAfterALongFreeze() {
-        assertAwaitsFirstTakeAfter(() -> {
+    void aFirstTakeOutlivesALongFreeze() {
+        assertFirstTakeOutlives(() -> {
             engine.admin().freeze(1, true, () -> {});
             run(LONG);
             engine.admin().freeze(1, false, () -> {});
         });
     }
 
-    private void assertAwaitsFirstTakeAfter(Runnable interruption) {
+    private void assertFirstTakeOutlives(Runnable interruption) {
         open("out", "reader").take(1, Session.NO_TIMEOUT);
         run(MOMENT);
         interruption.run();

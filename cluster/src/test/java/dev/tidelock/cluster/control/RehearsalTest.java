@@ -30,7 +30,7 @@ class RehearsalTest {
 
     @Test
     void aPartOnWhichTheEngineThrowsIsRefused() {
-        Part withoutBuffers = new Part("queue", 1, part.shard(), part.fragments(), List.of());
+        Part withoutBuffers = new Part("queue", 1, part.shard(), part.fragments(), List.of(), List.of());
 
         assertThatThrownBy(() -> Rehearsal.requireInstallable(withoutBuffers, List.of()))
                 .hasMessageContaining("nothing changed")

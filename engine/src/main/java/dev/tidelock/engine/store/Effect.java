@@ -35,6 +35,21 @@ public sealed interface Effect {
 
     record Done(int end, int lane, long seq) implements Effect {}
 
+    /** Saves a client's requests from {@code firstSeq} to {@code lastSeq}, in place of any that were saved there. */
+    record Await(int end, int lane, long firstSeq, long lastSeq, Terms terms) implements Effect {}
+
+    /**
+     * What is saved of a request.
+     *
+     * @param timeoutNanos {@link Long#MAX_VALUE} for none
+     * @param ticket of the last to ask for it
+     * @param value of a put
+     */
+    record Terms(long timeoutNanos, long ticket, @Nullable Value value) {}
+
+    /** Those saved requests no longer wait. One that is settled needs no withdrawal. */
+    record Withdraw(int end, int lane, long firstSeq, long lastSeq) implements Effect {}
+
     /**
      * A step's effect on one end: it settles a client's next operation, adds to or takes from a buffer, or sets a
      * cell. At a port it is also the outcome that is kept.

@@ -83,6 +83,7 @@ public final class EndStore {
         for (long seq = ledger.done() + 1; seq < ledger.nextSeq(); seq++) {
             out.accept(ledger.outcome(seq));
         }
+        ledger.savedRequests().forEach(out);
     }
 
     void add(int lane, String client, long done) {

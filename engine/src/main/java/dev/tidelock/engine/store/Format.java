@@ -6,10 +6,11 @@ package dev.tidelock.engine.store;
  */
 public final class Format {
     /** The latest that this release reads. A record has the lowest that covers its effects, so older servers can follow. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     static final int FIRST_VERSION = 1;
     public static final int PLEDGES_VERSION = 2;
+    static final int WAITING_VERSION = 3;
 
     static final int SELECT = 1;
     static final int INSTALL = 2;
@@ -34,6 +35,10 @@ public final class Format {
     static final int PLEDGE = 19;
     static final int UNPLEDGE = 20;
     static final int SHARE_COPY = 21;
+
+    // From WAITING_VERSION on.
+    static final int AWAIT = 22;
+    static final int WITHDRAW = 23;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

@@ -2,13 +2,15 @@ package dev.tidelock.engine.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's kept outcomes at one port. They lie in pages, because an object for each would be most of what the
+ * One client's kept outcomes and saved requests at one port. The outcomes lie in pages, because an object for each would be most of what the
  * collector has to copy.
  */
 public final class Ledger {
@@ -42,6 +44,9 @@ public final class Ledger {
     private long nextSeq;
     private long keptBytes;
     private long heapBytes;
+
+    /** Null until a request is saved, which at most ports is never. */
+    private @Nullable SavedRequests saved;
 
     Ledger(int end, int lane, String client, long done, Sharing sharing) {
         this.sharing = sharing;
@@ -98,6 +103,28 @@ public final class Ledger {
         }
     }
 
+    /** The unsettled requests that are saved, in order. */
+    public List<Effect.Await> savedRequests() {
+        return saved == null ? List.of() : saved.describe(end, lane, nextSeq);
+    }
+
+    /** Null unless the request is saved. It must not be settled. */
+    public Effect.@Nullable Terms savedTerms(long seq) {
+        return saved == null ? null : saved.terms(seq);
+    }
+
+    void save(Effect.Await await) {
+        checkState(await.firstSeq() >= nextSeq, "the request %s is settled already", await.firstSeq());
+        if (saved == null) {
+            saved = new SavedRequests();
+        }
+        saved.put(await.firstSeq(), await.lastSeq(), await.terms());
+    }
+
+    void withdraw(Effect.Withdraw withdraw) {
+        requireNonNull(saved).remove(withdraw.firstSeq(), withdraw.lastSeq());
+    }
+
     long keptItems() {
         long items = 0;
         for (long seq = done + 1; seq < nextSeq; seq++) {
@@ -118,6 +145,9 @@ public final class Ledger {
         count(page, bytes(page.contents[place]), heapBytes(page.contents[place]));
         if (page.contents[place] instanceof Value value) {
             sharing.added(value);
+        }
+        if (saved != null) {
+            saved.settledBelow(nextSeq);
         }
     }
 

@@ -103,6 +103,10 @@ public final class PartStore {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
+            case Effect.Await await ->
+                ends.get(await.end()).ledger(await.lane()).save(await);
+            case Effect.Withdraw withdraw ->
+                ends.get(withdraw.end()).ledger(withdraw.lane()).withdraw(withdraw);
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
             case Effect.Prepare prepare -> {

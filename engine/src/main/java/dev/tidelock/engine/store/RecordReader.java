@@ -83,6 +83,9 @@ public final class RecordReader {
             case Format.USE -> use();
             case Format.SELECT -> new Effect.Select(number());
             case Format.DONE -> new Effect.Done(end(), small(), number());
+            case Format.AWAIT ->
+                new Effect.Await(end(), small(), number(), number(), new Effect.Terms(number(), number(), value()));
+            case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
             case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));

@@ -48,7 +48,9 @@ public final class RecordWriter {
             if (effect instanceof Effect.Pledge
                     || effect instanceof Effect.Unpledge
                     || effect instanceof Effect.ShareCopy) {
-                version = Format.PLEDGES_VERSION;
+                version = Math.max(version, Format.PLEDGES_VERSION);
+            } else if (effect instanceof Effect.Await || effect instanceof Effect.Withdraw) {
+                version = Format.WAITING_VERSION;
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -86,6 +88,13 @@ public final class RecordWriter {
             }
             case Effect.Select select -> numbers(Format.SELECT, select.deployment());
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
+            case Effect.Await await -> {
+                numbers(Format.AWAIT, await.end(), await.lane(), await.firstSeq(), await.lastSeq());
+                numbers(await.terms().timeoutNanos(), await.terms().ticket());
+                value(await.terms().value());
+            }
+            case Effect.Withdraw withdraw ->
+                numbers(Format.WITHDRAW, withdraw.end(), withdraw.lane(), withdraw.firstSeq(), withdraw.lastSeq());
             case Effect.Append append -> {
                 numbers(Format.APPEND, append.end());
                 value(append.value());

@@ -54,10 +54,17 @@ final class Samples {
 
     /** A history with every effect that the version has. */
     static List<Effect> effects(int version) {
-        return Stream.of(firstEffects(), pledgeEffects())
+        return Stream.of(firstEffects(), pledgeEffects(), waitingEffects())
                 .limit(version)
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private static List<Effect> waitingEffects() {
+        return List.of(
+                new Effect.Await(IN, 0, 43, 43, new Effect.Terms(30_000_000_000L, -7, ORDER)),
+                new Effect.Await(OUT, 0, 2, 1000, new Effect.Terms(Long.MAX_VALUE, 0, null)),
+                new Effect.Withdraw(OUT, 0, 10, 20));
     }
 
     private static List<Effect> pledgeEffects() {
@@ -150,7 +157,8 @@ final class Samples {
                 List.of(new Fragment(0, SHARD, 1, List.of("in", "out"), atoms, ends, List.of(new Cut(0, 1, true, 4)))),
                 List.of(
                         new Buffer("out->far", 8, List.of(), SHARD, 4),
-                        new Buffer("far->in", 1, List.of(Value.NULL), 4, SHARD)));
+                        new Buffer("far->in", 1, List.of(Value.NULL), 4, SHARD)),
+                null);
         return new Effect.Install(part, Json.write(part));
     }
 }

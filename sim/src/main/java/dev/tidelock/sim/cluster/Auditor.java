@@ -33,7 +33,7 @@ final class Auditor {
 
     private record Seq(String client, long seq) {}
 
-    private record Settlement(
+    record Settlement(
             long step, @Nullable Value value, @Nullable String refusal) {}
 
     private final Map<Integer, Store> stores = new TreeMap<>();
@@ -67,10 +67,16 @@ final class Auditor {
         store.parts().forEach(this::checkSplitBuffers);
     }
 
+    /** Null while no log has settled the operation. */
+    @Nullable
+    Settlement settlement(String client, long seq) {
+        return settlements.get(new Seq(client, seq));
+    }
+
     /** An answer is leaving a shard. It must be what the logs have settled. */
     void checkSaved(String client, long seq, long step, @Nullable Value value, @Nullable String refusal) {
         Settlement told = new Settlement(step, value, refusal);
-        Settlement saved = settlements.get(new Seq(client, seq));
+        Settlement saved = settlement(client, seq);
         checkState(told.equals(saved), "%s was told %s of seq %s, but the logs have %s", client, told, seq, saved);
     }
 

@@ -1,7 +1,6 @@
 package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Connector;
@@ -17,7 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A service at one port. It pipelines, repeats what was not answered, says done, and can die and resume. */
+/** A service at one port. It pipelines, repeats what was not answered, says done, and can vanish, die and resume. */
 final class Client {
     static final long THINK_NANOS = 30 * Clock.MILLISECOND;
 
@@ -43,6 +42,7 @@ final class Client {
     private long doneSaved;
     private int operationsLeft;
     private boolean resuming;
+    private long awayUntilNanos;
     /** The connection that new operations go to. Any others only repeat. */
     private @Nullable Connection main;
 
@@ -67,11 +67,15 @@ final class Client {
     }
 
     boolean isWaiting() {
-        return !unsettled.isEmpty();
+        return !unsettled.isEmpty() && main != null;
+    }
+
+    boolean isAway() {
+        return world.clock.nanos() < awayUntilNanos;
     }
 
     Value firstWaitingItem() {
-        return requireNonNull(items.get(unsettled.first()));
+        return items.getOrDefault(unsettled.first(), Value.NULL);
     }
 
     void issue(int operations) {
@@ -85,10 +89,18 @@ final class Client {
         }
     }
 
+    /** Loses its connections as when a forwarding server dies, and repeats soon, late or never. */
+    void vanish() {
+        world.count("client vanishes");
+        long awayMillis = List.of(0L, 300L, 3000L, 12_000L, 1_000_000L).get(random.nextInt(5));
+        awayUntilNanos = world.clock.nanos() + random.nextLong(1 + awayMillis * Clock.MILLISECOND);
+        List.copyOf(connections).forEach(connection -> drop(connection, random.nextLong(10 * THINK_NANOS), false));
+    }
+
     void cancel() {
         if (main != null) {
             world.count("client cancels");
-            main.ask(Session::cancel);
+            main.cancel();
         }
     }
 
@@ -133,8 +145,12 @@ final class Client {
 
     /** Closes a connection, of which its shard hears after the delay. */
     void drop(Connection connection, long delayNanos) {
+        drop(connection, delayNanos, random.nextInt(4) > 0);
+    }
+
+    private void drop(Connection connection, long delayNanos, boolean onPurpose) {
         if (connections.remove(connection)) {
-            connection.close(delayNanos);
+            connection.close(delayNanos, onPurpose);
         }
         if (connection == main) {
             main = null;
@@ -190,7 +206,7 @@ final class Client {
     }
 
     private void connectLater() {
-        world.clock.after(random.nextLong(THINK_NANOS), () -> {
+        world.clock.at(Math.max(world.clock.nanos(), awayUntilNanos) + random.nextLong(THINK_NANOS), () -> {
             main = open().orElse(null);
             if (main == null) {
                 connectLater();

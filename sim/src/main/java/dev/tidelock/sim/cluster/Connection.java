@@ -38,6 +38,8 @@ final class Connection implements Caller {
 
     private @Nullable Session session;
     private boolean closed;
+    private long endedNanos = Long.MAX_VALUE;
+    private boolean failed;
 
     Connection(Client client, Leadership leader, boolean resume, long doneSavedBefore) {
         this.doneSavedBefore = doneSavedBefore;
@@ -49,21 +51,37 @@ final class Connection implements Caller {
         this.out = new Pipe(world.clock, client.random, Clock.MILLISECOND);
         this.in = new Pipe(world.clock, client.random, Clock.MILLISECOND);
         leader.onEnd(() -> hear(() -> client.drop(this, 0)));
-        sendInThisLife(engine -> session = engine.open(World.NAME, client.port.name(), name, resume, this));
+        sendInThisLife(engine -> {
+            if (resume) {
+                world.vigil.givenUp(name);
+            }
+            session = engine.open(World.NAME, client.port.name(), name, resume, this);
+        });
+    }
+
+    /** When the shard lost this way to its client, so that a lease could begin. */
+    long lostNanos() {
+        return Math.min(endedNanos, leader.fellNanos());
     }
 
     /** Sends a put, or a take if {@code item} is null. */
     void request(long seq, @Nullable Value item, long timeoutNanos, long done) {
         String port = World.NAME + "/" + client.port.name();
         long nowNanos = world.clock.nanos();
-        calls.put(
-                seq,
-                new Call(client.port.operation(), port, name, seq, item, nowNanos, Call.NEVER, Outcome.UNKNOWN, null));
+        Call call =
+                new Call(client.port.operation(), port, name, seq, item, nowNanos, Call.NEVER, Outcome.UNKNOWN, null);
+        calls.put(seq, call);
         boolean conflicting = item != null && client.random.nextInt(20) == 0;
         if (conflicting) {
             conflicts.add(seq);
         }
         ask(open -> {
+            Runnable counts = world.vigil.arrived(this, client.port.name(), call, timeoutNanos);
+            leader.afterNextRecord(() -> {
+                if (!failed) {
+                    counts.run();
+                }
+            });
             open.done(done);
             if (item == null) {
                 open.take(seq, timeoutNanos);
@@ -76,18 +94,39 @@ final class Connection implements Caller {
         });
     }
 
-    void ask(Consumer<Session> request) {
+    void cancel() {
+        ask(open -> {
+            world.vigil.givenUp(this);
+            open.cancel();
+        });
+    }
+
+    private void ask(Consumer<Session> request) {
         sendInThisLife(_ -> request.accept(requireNonNull(session)));
     }
 
     void forget() {
-        sendEvenIfDead(Session::forget);
+        sendEvenIfDead(open -> {
+            world.vigil.givenUp(name);
+            open.forget();
+        });
     }
 
-    void close(long delayNanos) {
+    /** @param onPurpose false if it is the way to the client that has broken */
+    void close(long delayNanos, boolean onPurpose) {
         closed = true;
         List.copyOf(calls.keySet()).forEach(seq -> record(seq, Outcome.UNKNOWN, null, null));
-        world.clock.after(delayNanos, () -> sendEvenIfDead(Session::close));
+        world.clock.after(
+                delayNanos,
+                () -> sendEvenIfDead(open -> {
+                    endedNanos = Math.min(endedNanos, world.clock.nanos());
+                    if (onPurpose) {
+                        world.vigil.givenUp(this);
+                        open.close();
+                    } else {
+                        open.detach();
+                    }
+                }));
     }
 
     /** The run is over, and the cluster has been calm for long. */
@@ -143,6 +182,8 @@ final class Connection implements Caller {
     /** An attempt to resume that was given up may arrive after the next one, and supersede it. */
     @Override
     public void failed(Problem problem, String message) {
+        failed = true;
+        endedNanos = Math.min(endedNanos, world.clock.nanos());
         hear(() -> {
             checkState(
                     problem == Problem.NO_SUCH_PORT || problem == Problem.SUPERSEDED,

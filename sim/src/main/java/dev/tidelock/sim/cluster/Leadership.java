@@ -32,6 +32,8 @@ final class Leadership {
     private final Deque<Turn> uncommitted = new ArrayDeque<>();
     private final Deque<Runnable> inbox = new ArrayDeque<>();
     private final List<Runnable> onEnd = new ArrayList<>();
+    private List<Runnable> awaitingRecord = new ArrayList<>();
+    private long fellNanos = Long.MAX_VALUE;
     private long wakeNanos = Long.MAX_VALUE;
     private long pausedUntilNanos;
     private boolean deposed;
@@ -57,6 +59,15 @@ final class Leadership {
 
     boolean isInOffice() {
         return !deposed;
+    }
+
+    long fellNanos() {
+        return fellNanos;
+    }
+
+    /** Runs the work once the leader has heard that its next record is committed. */
+    void afterNextRecord(Runnable work) {
+        awaitingRecord.add(work);
     }
 
     void onEnd(Runnable work) {
@@ -102,6 +113,7 @@ final class Leadership {
     /** So many of the records in flight make it into the log, and this leader hears of none. */
     private void fall(long lingerNanos, long gapNanos, int surviving) {
         deposed = true;
+        fellNanos = clock.nanos();
         uncommitted.stream().limit(surviving).forEach(turn -> shard.apply(requireNonNull(turn.record())));
         shard.electAfter(gapNanos);
         if (lingerNanos == 0) {
@@ -129,13 +141,14 @@ final class Leadership {
         }
     }
 
-    private void commitNext() {
+    private void commitNext(List<Runnable> then) {
         if (!deposed) {
             Turn turn = uncommitted.remove();
             ByteString record = requireNonNull(turn.record());
             shard.apply(record);
             input(_ -> {
                 turn.onCommit();
+                then.forEach(Runnable::run);
                 pass(() -> Moments.ofRecord(record, Moments.Fate.SAVED));
             });
         }
@@ -175,7 +188,9 @@ final class Leadership {
         ByteString record = turn.record();
         if (record != null) {
             uncommitted.add(turn);
-            commits.send(this::commitNext);
+            List<Runnable> then = awaitingRecord;
+            awaitingRecord = new ArrayList<>();
+            commits.send(() -> commitNext(then));
             pass(() -> Moments.ofRecord(record, Moments.Fate.LOST), () -> random.nextInt(uncommitted.size()));
             pass(() -> Moments.ofRecord(record, Moments.Fate.SAVED_UNHEARD), uncommitted::size);
             if (random.nextInt(TURNS_BETWEEN_COMPARISONS) == 0) {

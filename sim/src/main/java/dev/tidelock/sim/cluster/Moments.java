@@ -53,16 +53,18 @@ final class Moments {
         }
     }
 
-    private static final Map<Class<?>, String> WRITINGS = Map.of(
-            Effect.Prepare.class, "voter's share",
-            Effect.Resolve.class, "voter's resolution",
-            Effect.Commit.class, "decider's commit",
-            Effect.Pledge.class, "voter's pledge",
-            Effect.Unpledge.class, "voter's end of a pledge",
-            Effect.Settle.class, "decider's settlement",
-            Effect.Use.class, "own step",
-            Effect.Append.class, "reading half's item",
-            Effect.Delivered.class, "writing half's release");
+    private static final Map<Class<?>, String> WRITINGS = Map.ofEntries(
+            Map.entry(Effect.Prepare.class, "voter's share"),
+            Map.entry(Effect.Resolve.class, "voter's resolution"),
+            Map.entry(Effect.Commit.class, "decider's commit"),
+            Map.entry(Effect.Pledge.class, "voter's pledge"),
+            Map.entry(Effect.Unpledge.class, "voter's end of a pledge"),
+            Map.entry(Effect.Settle.class, "decider's settlement"),
+            Map.entry(Effect.Await.class, "saved request"),
+            Map.entry(Effect.Withdraw.class, "withdrawal"),
+            Map.entry(Effect.Use.class, "own step"),
+            Map.entry(Effect.Append.class, "reading half's item"),
+            Map.entry(Effect.Delivered.class, "writing half's release"));
 
     private Moments() {}
 

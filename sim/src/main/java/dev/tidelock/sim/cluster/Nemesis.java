@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 
 /** Strikes at random. Each run draws its own mix of faults, so that some runs have few kinds and go deep in those. */
 final class Nemesis {
-    private static final List<Consumer<Client>> CLIENT_TROUBLES =
-            List.of(Client::disconnect, Client::die, Client::cancel, Client::repeatElsewhere, Client::retire);
+    private static final List<Consumer<Client>> CLIENT_TROUBLES = List.of(
+            Client::disconnect, Client::vanish, Client::die, Client::cancel, Client::repeatElsewhere, Client::retire);
 
     private final World world;
     private final SplittableRandom random;

@@ -5,6 +5,7 @@ import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Cut;
@@ -13,8 +14,10 @@ import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -141,7 +144,7 @@ final class ProgressOracle {
             return certain(index)
                     && (stored.end().lossy()
                             || switch (stored.end().kind()) {
-                                case PUT, TAKE -> !waiting(stored.end()).isEmpty();
+                                case PUT, TAKE -> !waiting(stored).isEmpty();
                                 case PUSH -> hasRoom(stored);
                                 case POP -> head(stored) != null;
                                 case CELL -> true;
@@ -164,8 +167,8 @@ final class ProgressOracle {
             if (stored.end().kind() == End.Kind.POP) {
                 return choice == 0 ? head(stored) : null;
             }
-            List<Client> clients = waiting(stored.end());
-            return choice < clients.size() ? clients.get(choice).firstWaitingItem() : null;
+            List<Value> items = waiting(stored);
+            return choice < items.size() ? items.get(choice) : null;
         }
 
         @Override
@@ -173,10 +176,21 @@ final class ProgressOracle {
             return ends.get(index).content();
         }
 
-        private List<Client> waiting(End port) {
-            return world.clients.stream()
-                    .filter(client -> client.port.name().equals(port.name()) && client.isWaiting())
-                    .toList();
+        /** The first item of each client that waits, or has a saved request. A take's is JSON null. */
+        private List<Value> waiting(EndStore port) {
+            Map<String, Value> first = new LinkedHashMap<>();
+            for (Client client : world.clients) {
+                if (client.port.name().equals(port.end().name()) && client.isWaiting()) {
+                    first.put(client.name(), client.firstWaitingItem());
+                }
+            }
+            for (Ledger ledger : port.ledgers()) {
+                Effect.Terms saved = ledger.savedTerms(ledger.nextSeq());
+                if (saved != null) {
+                    first.put(ledger.client(), Objects.requireNonNullElse(saved.value(), Value.NULL));
+                }
+            }
+            return List.copyOf(first.values());
         }
     }
 }

@@ -48,6 +48,7 @@ final class Shard {
 
     void apply(ByteString record) {
         world.auditor.apply(id, record);
+        world.vigil.review();
         committed.apply(record);
     }
 

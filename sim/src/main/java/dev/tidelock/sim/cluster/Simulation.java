@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
+import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Findings;
 import dev.tidelock.verify.HistoryChecker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,10 @@ public final class Simulation {
         world.clock.runFor(random.nextLong(SECOND / 5));
         checkProgress(nemesis.partition());
         world.network.heal();
+        if (world.clients.stream().anyMatch(Client::isAway) && random.nextBoolean()) {
+            // Long enough for leases to run out.
+            world.clock.runFor(11 * SECOND);
+        }
         return finish();
     }
 
@@ -107,12 +113,22 @@ public final class Simulation {
         issueOperations(4);
         checkProgress(List.of(world.shards.keySet()));
         world.clients.forEach(Client::finish);
-        HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector())).fresh(true);
-        world.history.forEach(checker::add);
-        Findings findings = checker.check();
-        checkState(findings.violations().isEmpty(), "%s", findings.violations());
+        Findings findings = check(world.history, HistoryChecker.DEFAULT_ARRIVAL_BOUND);
+        if (scenario.ports().stream().anyMatch(port -> world.savesRequestsAt(port.name()))) {
+            check(world.vigil.withExactWaits(world.history), Duration.ZERO);
+        }
         return new Summary(
                 31 * world.network.digest() + world.history.toString().hashCode(), findings.clean(), world.counters());
+    }
+
+    private Findings check(List<Call> history, Duration arrivalBound) {
+        HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector()))
+                .fresh(true)
+                .arrivalBound(arrivalBound);
+        history.forEach(checker::add);
+        Findings findings = checker.check();
+        checkState(findings.violations().isEmpty(), "%s", findings.violations());
+        return findings;
     }
 
     private void issueOperations(int most) {

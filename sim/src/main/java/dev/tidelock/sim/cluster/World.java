@@ -19,6 +19,7 @@ final class World {
     final List<Client> clients = new ArrayList<>();
     final List<Call> history = new ArrayList<>();
     final Auditor auditor = new Auditor();
+    final Vigil vigil = new Vigil(this);
     final Tripwire tripwire = new Tripwire(this);
     final Network network;
     final Operator operator;
@@ -53,6 +54,11 @@ final class World {
 
     Shard shardOf(String port) {
         return shard(requireNonNull(operator.plan().portShards().get(port), port));
+    }
+
+    boolean savesRequestsAt(String port) {
+        return operator.plan().parts().stream()
+                .anyMatch(part -> requireNonNull(part.savingPorts()).contains(port));
     }
 
     Value newItem() {

@@ -47,7 +47,7 @@ class EveryMomentTest {
         // These need an earlier fault, so the seeded runs must show those.
         assertThat(totals.keySet())
                 .containsAll(Moments.all().stream()
-                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECALL|COPIES)"))
+                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECALL|COPIES)|withdrawal.*"))
                         .toList());
     }
 

@@ -48,9 +48,9 @@ final class Lockstep {
         private final Deque<Turn> uncommitted = new ArrayDeque<>();
         private boolean deposed;
 
-        private Host(ShardState log, long outageMillis) {
+        private Host(ShardState log) {
             this.log = log;
-            this.engine = log.lead(++terms, millis * Clock.MILLISECOND, outageMillis * Clock.MILLISECOND);
+            this.engine = log.lead(++terms, millis * Clock.MILLISECOND);
         }
 
         private void takeTurn() {
@@ -122,12 +122,7 @@ final class Lockstep {
 
     /** Starts a new term. The old leader stands still, and can never commit again. */
     void elect(int shard) {
-        elect(shard, 0);
-    }
-
-    /** As if the shard had been without a leader for so long. */
-    void elect(int shard, long outageMillis) {
-        Host old = hosts.put(shard, new Host(requireNonNull(logs.get(shard)), outageMillis));
+        Host old = hosts.put(shard, new Host(requireNonNull(logs.get(shard))));
         if (old != null) {
             old.deposed = true;
         }

@@ -24,8 +24,10 @@ class SimulationTest {
                         "client repeats through a second session",
                         "client repeats with another value",
                         "client resumes",
+                        "client vanishes",
                         "leader is compared with a follower",
                         "redeploy",
+                        "saved request is served",
                         "thaw")
                 .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
     }

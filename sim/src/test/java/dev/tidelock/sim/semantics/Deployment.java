@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A connector as the planner places it, with the way back from its ends to the reference's channels. */
 final class Deployment {
@@ -25,6 +27,8 @@ final class Deployment {
     final Reference reference;
     /** The fragments of each region, by the reference's number for it. */
     final Map<Integer, List<Fragment>> regions = new TreeMap<>();
+
+    final Set<String> savingPorts = new TreeSet<>();
 
     private final Map<String, Integer> buffers = new HashMap<>();
     private final Map<String, State.Cell> cells = new HashMap<>();
@@ -35,6 +39,7 @@ final class Deployment {
         this.connector = connector;
         reference = new Reference(connector);
         Plan plan = plan(unfusable(connector), random.nextBoolean() ? List.of() : pins(random));
+        plan.parts().forEach(part -> savingPorts.addAll(Objects.requireNonNull(part.savingPorts())));
         Map<Integer, Integer> numbers = new HashMap<>();
         for (int node = 0; node < connector.nodes().size(); node++) {
             numbers.put(plan.nodes().get(node).region(), reference.wiring().region(node));

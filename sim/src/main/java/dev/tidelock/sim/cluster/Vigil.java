@@ -1,0 +1,189 @@
+package dev.tidelock.sim.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.Call;
+import dev.tidelock.verify.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches requests at the ports that save them. From the first commit after it arrived, a request must be in the log
+ * until it is settled, or its client has given a cause to withdraw it. It also notes how long each was sure to wait, so
+ * that the history checker can hold a lossy or a priority to exactly that.
+ */
+final class Vigil {
+    private static final long LEASE_NANOS = 10_000 * Clock.MILLISECOND;
+
+    private record Key(String client, long seq) {}
+
+    /** One arrival of a request at a leader. */
+    private static final class Ask {
+        final Connection connection;
+        final long deadlineNanos;
+        boolean givenUp;
+
+        Ask(Connection connection, long deadlineNanos) {
+            this.connection = connection;
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        boolean mayHaveEnded(long nowNanos) {
+            return givenUp
+                    || (deadlineNanos == Call.NEVER
+                            ? connection.lostNanos() <= nowNanos - LEASE_NANOS
+                            : deadlineNanos <= nowNanos);
+        }
+    }
+
+    private static final class Watch {
+        final String port;
+        final List<Ask> asks = new ArrayList<>();
+        Call call;
+
+        /** Since when it has had to be in the log. */
+        long sinceNanos = Call.NEVER;
+
+        Watch(String port, Call call) {
+            this.port = port;
+            this.call = call;
+        }
+    }
+
+    private final World world;
+    private final Map<Key, Watch> open = new LinkedHashMap<>();
+    private final Map<Key, Call> served = new LinkedHashMap<>();
+
+    Vigil(World world) {
+        this.world = world;
+    }
+
+    /** The result is to be run once the leader's next record has committed, unless the session has failed by then. */
+    Runnable arrived(Connection connection, String port, Call call, long timeoutNanos) {
+        Key key = new Key(call.client(), call.seq());
+        if (!world.savesRequestsAt(port) || world.auditor.settlement(key.client, key.seq) != null) {
+            return () -> {};
+        }
+        Watch watch = open.computeIfAbsent(key, _ -> new Watch(port, call));
+        Ask ask = new Ask(
+                connection, timeoutNanos == Session.NO_TIMEOUT ? Call.NEVER : world.clock.nanos() + timeoutNanos);
+        watch.asks.add(ask);
+        return () -> {
+            review();
+            if (watch.asks.contains(ask) && world.savesRequestsAt(port)) {
+                watch.asks.subList(0, watch.asks.indexOf(ask)).clear();
+                watch.call = call;
+                watch.sinceNanos = Math.min(watch.sinceNanos, world.clock.nanos());
+                review();
+            }
+        };
+    }
+
+    /** A leader has heard a close or a cancel on the connection. */
+    void givenUp(Connection connection) {
+        open.values().forEach(watch -> giveUp(watch, ask -> ask.connection == connection));
+    }
+
+    /** A leader has heard that the client has restarted, or is to be forgotten. */
+    void givenUp(String client) {
+        open.forEach((key, watch) -> giveUp(watch, _ -> key.client.equals(client)));
+    }
+
+    /** To be called after each commit. */
+    void review() {
+        open.entrySet().removeIf(entry -> isOver(entry.getKey(), entry.getValue()));
+    }
+
+    /**
+     * The history, for a checker that holds each answered call to have waited from when it was sent. It also has the
+     * saved requests that completed while their clients were away.
+     */
+    List<Call> withExactWaits(List<Call> history) {
+        List<Call> calls = new ArrayList<>(served.values());
+        for (Call call : history) {
+            calls.add(retimed(call, call.sentNs(), Call.NEVER, Outcome.UNKNOWN, null));
+            if (call.outcome() != Outcome.UNKNOWN && !served.containsKey(new Key(call.client(), call.seq()))) {
+                calls.add(retimed(call, call.answeredNs(), call.answeredNs(), call.outcome(), call.step()));
+            }
+        }
+        return calls;
+    }
+
+    private static Call retimed(Call call, long sentNs, long answeredNs, Outcome outcome, @Nullable String step) {
+        return new Call(
+                call.op(), call.port(), call.client(), call.seq(), call.value(), sentNs, answeredNs, outcome, step);
+    }
+
+    private static void giveUp(Watch watch, Predicate<Ask> meant) {
+        watch.asks.stream().filter(meant).forEach(ask -> ask.givenUp = true);
+    }
+
+    private boolean isOver(Key key, Watch watch) {
+        for (int index = watch.asks.size() - 1; index >= 0; index--) {
+            if (watch.asks.get(index).mayHaveEnded(world.clock.nanos())) {
+                watch.asks.subList(0, index + 1).clear();
+                watch.sinceNanos = Call.NEVER;
+                break;
+            }
+        }
+        Auditor.Settlement settlement = world.auditor.settlement(key.client, key.seq);
+        if (watch.sinceNanos != Call.NEVER) {
+            if (settlement == null) {
+                checkState(isSaved(key, watch), "%s is not in the log, though nothing has withdrawn it", key);
+            } else if (settlement.refusal() == null) {
+                noteServed(key, watch, settlement);
+            }
+        }
+        return settlement != null || watch.asks.isEmpty();
+    }
+
+    private void noteServed(Key key, Watch watch, Auditor.Settlement settlement) {
+        world.count("saved request is served");
+        Call asked = watch.call;
+        Value value = settlement.value() == null ? asked.value() : settlement.value();
+        served.put(
+                key,
+                new Call(
+                        asked.op(),
+                        asked.port(),
+                        key.client,
+                        key.seq,
+                        value,
+                        watch.sinceNanos,
+                        world.clock.nanos(),
+                        Outcome.COMPLETED,
+                        Long.toHexString(settlement.step())));
+    }
+
+    private boolean isSaved(Key key, Watch watch) {
+        return ledger(watch.port, key.client)
+                .map(ledger -> ledger.savedTerms(key.seq))
+                .filter(terms -> Objects.equals(terms.value(), watch.call.value()))
+                .isPresent();
+    }
+
+    /** In the latest deployment that has the port. */
+    private Optional<Ledger> ledger(String port, String client) {
+        return world.shards.keySet().stream()
+                .flatMap(shard -> world.auditor.saved(shard).parts().stream())
+                .sorted(Comparator.comparingLong(
+                        (PartStore part) -> -part.part().deployment()))
+                .flatMap(part -> part.ends().stream())
+                .filter(end -> end.end().kind().port() && end.end().name().equals(port))
+                .limit(1)
+                .flatMap(end -> end.ledgers().stream())
+                .filter(ledger -> ledger.client().equals(client))
+                .findFirst();
+    }
+}
