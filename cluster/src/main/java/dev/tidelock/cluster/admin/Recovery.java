@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Regrouping;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The operator's way out for a group that waits for copies which are gone for good. */
+/** The operator's way out for a group that waits for copies, or for data, which are gone for good. */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -48,9 +49,10 @@ final class Recovery {
         }
         catalog.requireServer(request.server());
         Census census = Census.take(catalog, calls, everyone, false);
+        // A copy that joined during a move may be a member already, and the only survivor with the latest records.
         List<String> survivors =
-                shard.copies().stream().filter(census.copies(id)::containsKey).toList();
-        List<String> lost = shard.copies().stream()
+                shard.holders().stream().filter(census.copies(id)::containsKey).toList();
+        List<String> lost = shard.holders().stream()
                 .filter(server -> !survivors.contains(server))
                 .toList();
         // A repeat finds a leader that the first attempt brought about, and must still record it.
@@ -63,15 +65,18 @@ final class Recovery {
         }
         if (!survivors.contains(request.server())) {
             throw refuse("no copy of " + label + " answers on server " + request.server() + "; its copies are on "
-                    + String.join(", ", shard.copies()));
+                    + String.join(", ", shard.holders()));
         }
-        if (lost.isEmpty()) {
+        if (lost.isEmpty() && census.copies(id).values().stream().noneMatch(CopyReport::stranded)) {
             throw refuse("every copy of " + label + " answers, so none is lost; `status` says what it waits for");
         }
         if (id != Shard.CATALOG && census.leader(Shard.CATALOG).isEmpty()) {
             throw refuse("the catalog has no leader; recover it first, as shard 0");
         }
-        if (!request.confirm()) {
+        if (!request.confirm() && lost.isEmpty()) {
+            throw refuse("recovering " + label + " goes on with what damage has left of it, which may be nothing:"
+                    + " acknowledged items may vanish or be delivered twice. Confirm to go on");
+        } else if (!request.confirm()) {
             throw refuse("recovering " + label + " gives up its copies on " + String.join(", ", lost)
                     + ". What only they saved is lost: acknowledged items may vanish or be delivered twice."
                     + " Those servers must never start again with their old data. Confirm to go on");

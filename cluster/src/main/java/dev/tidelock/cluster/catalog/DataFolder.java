@@ -1,9 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Throwables;
@@ -11,13 +8,13 @@ import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +30,10 @@ public final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
 
     public DataFolder(Path directory, String server) throws IOException {
-        this.directory = Files.createDirectories(directory);
+        if (Disk.LOCAL.kind(directory) == Disk.Kind.NOTHING) {
+            Disk.LOCAL.ensureDirectory(directory);
+        }
+        this.directory = directory;
         this.server = server;
         lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         if (!tryLock()) {
@@ -55,7 +55,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public long freeBytes() throws IOException {
-        return Files.getFileStore(directory).getUsableSpace();
+        return Disk.LOCAL.freeBytes(directory);
     }
 
     /** The size of the copies' files. */
@@ -68,9 +68,11 @@ public final class DataFolder implements AutoCloseable {
     /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */
     public Catalog load() throws IOException {
         Path file = directory.resolve(VIEW);
-        if (!Files.exists(file)) {
+        if (Disk.LOCAL.kind(file) == Disk.Kind.NOTHING) {
             return Catalog.EMPTY;
         }
+        // The last save may have got no further than its rename.
+        Disk.LOCAL.syncDirectory(directory);
         Stored stored;
         try {
             stored = Codec.unpack(ByteString.copyFrom(Files.readAllBytes(file)), Stored.class);
@@ -89,12 +91,8 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public void save(Catalog catalog) throws IOException {
-        Path draft = directory.resolve(VIEW + ".new");
-        Files.write(draft, Codec.pack(new Stored(server, catalog)).toByteArray(), CREATE, TRUNCATE_EXISTING, SYNC);
-        Files.move(draft, directory.resolve(VIEW), StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel folder = FileChannel.open(directory, READ)) {
-            folder.force(true);
-        }
+        Disk.LOCAL.replace(
+                directory.resolve(VIEW), Codec.pack(new Stored(server, catalog)).toByteArray());
     }
 
     @Override

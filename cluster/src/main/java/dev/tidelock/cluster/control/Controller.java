@@ -93,7 +93,13 @@ public final class Controller implements Copy.CatalogDuty {
             term.writer().update(edit -> {
                 Shard shard = edit.base().shards().get(force.shard());
                 if (shard != null) {
-                    edit.put(shard.restingOn(force.survivors()));
+                    List<String> survivors = force.survivors();
+                    Shard recovered = shard.restingOn(survivors);
+                    // The survivors of an unfinished move can be too many.
+                    edit.put(
+                            survivors.size() > Shard.COPIES
+                                    ? recovered.movingTo(survivors.subList(0, Shard.COPIES))
+                                    : recovered);
                 }
             });
             return true;
@@ -162,6 +168,10 @@ public final class Controller implements Copy.CatalogDuty {
     }
 
     private void found(CatalogWriter writer, List<String> founders) {
+        if (writer.committed().version() == 0 && view.known()) {
+            // Recovered from copies that had lost everything. It is still the same cluster.
+            writer.rewrite(view.get());
+        }
         writer.update(edit -> {
             if (edit.base().version() == 0) {
                 LOG.info("Founding a cluster with {}", founders);

@@ -47,7 +47,7 @@ public final class Copies {
         this.replication = replication;
         this.context =
                 new Copy.Context(view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
-        replication.storedGroups().forEach(group -> stored.add(Copy.shardOf(group)));
+        replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 
     public @Nullable Copy get(int shard) {
@@ -88,15 +88,7 @@ public final class Copies {
 
     public List<CopyReport> reports() {
         Stream<CopyReport> stopped = failed.entrySet().stream()
-                .map(entry -> new CopyReport(
-                        entry.getKey(),
-                        false,
-                        true,
-                        0,
-                        List.of(),
-                        List.of(),
-                        0,
-                        entry.getValue().cause()));
+                .map(entry -> CopyReport.idle(entry.getKey(), entry.getValue().cause()));
         return Stream.concat(running.values().stream().map(Copy::report), stopped)
                 .toList();
     }
@@ -123,7 +115,7 @@ public final class Copies {
             running.put(shard, copy);
             failed.remove(shard);
             stored.add(shard);
-            copy.start(replication, members);
+            copy.start(replication, members, () -> Losses.mayHaveHeldData(shard, context.view(), stored));
         } catch (RuntimeException e) {
             LOG.error("Could not start the copy of {}", Shard.label(shard), e);
             failed.put(

@@ -13,8 +13,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** This server's copy of one shard, or of the catalog, from its start until it is closed. */
 public final class Copy {
     private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
+    private static final Pattern GROUP_ID = Pattern.compile("shard-(0|[1-9][0-9]{0,8})");
 
     /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
     public interface CatalogDuty {
@@ -52,13 +57,15 @@ public final class Copy {
         return "shard-" + shard;
     }
 
-    static int shardOf(String groupId) {
-        return Integer.parseInt(groupId.substring(groupId.indexOf('-') + 1));
+    /** Empty for any other name, such as that of a backup. */
+    static OptionalInt shardOf(String groupId) {
+        Matcher name = GROUP_ID.matcher(groupId);
+        return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
     }
 
-    void start(Replication replication, Collection<String> members) {
+    void start(Replication replication, Collection<String> members, BooleanSupplier hadRecords) {
         try {
-            group.complete(replication.startGroup(groupId(shard), members, machine));
+            group.complete(replication.startGroup(groupId(shard), members, machine, hadRecords));
         } catch (RuntimeException e) {
             group.completeExceptionally(e);
             throw e;
@@ -131,22 +138,27 @@ public final class Copy {
 
     CopyReport report() {
         if (!started()) {
-            return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, "its log to be read");
+            return CopyReport.idle(shard, "its log to be read");
         }
         GroupStatus status = group().status();
+        boolean serving = leading && !broken && status.role() == GroupStatus.Role.LEADER;
+        String waitingFor = serving && machine instanceof ShardMachine data
+                ? Losses.waitingFor(shard, data, context.view().get())
+                : status.waitingFor();
         List<String> lagging = status.copies().stream()
                 .filter(copy -> !copy.caughtUp())
                 .map(GroupStatus.Copy::serverId)
                 .toList();
         return new CopyReport(
                 shard,
-                leading && !broken && status.role() == GroupStatus.Role.LEADER,
+                serving,
                 !(machine instanceof ShardMachine data) || data.used(),
                 status.term(),
                 status.members(),
                 lagging,
                 status.logBytes(),
-                broken ? "a new leader, since the engine failed" : status.waitingFor());
+                status.role() == GroupStatus.Role.STRANDED,
+                broken ? "a new leader, since the engine failed" : waitingFor);
     }
 
     private void elected(long term) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param leading whether it leads and serves
  * @param used whether anything was ever deployed to the shard
  * @param lagging on the leader, the members that have not caught up
+ * @param stranded whether it waits for an operator, since no copy has the data whole
  * @param waitingFor why the copy takes no full part, in words that follow "waiting for"
  */
 public record CopyReport(
@@ -19,4 +20,10 @@ public record CopyReport(
         List<String> members,
         List<String> lagging,
         long logBytes,
-        @Nullable String waitingFor) {}
+        boolean stranded,
+        @Nullable String waitingFor) {
+    /** For a copy that is not running. */
+    static CopyReport idle(int shard, String waitingFor) {
+        return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, false, waitingFor);
+    }
+}

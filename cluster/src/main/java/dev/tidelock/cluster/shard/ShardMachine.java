@@ -78,6 +78,11 @@ final class ShardMachine implements StateMachine {
         return installs;
     }
 
+    /** Whether a part is missing, although no order since the catalog's version {@code stamp} can have removed it. */
+    synchronized boolean hasLost(String connector, long deployment, long stamp) {
+        return !state.hasPart(deployment) && fences.getOrDefault(connector, 0L) <= stamp;
+    }
+
     @Override
     public synchronized void apply(ByteBuffer record) {
         byte kind = record.get();

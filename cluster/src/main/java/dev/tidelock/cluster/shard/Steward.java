@@ -189,7 +189,9 @@ public final class Steward implements AutoCloseable {
         }
         for (int shard : copies.stored()) {
             Copy copy = copies.get(shard);
-            if (shard != Shard.CATALOG && (copy == null || copy.leader() == null)) {
+            if (shard != Shard.CATALOG
+                    && catalog.shards().get(shard) != null
+                    && (copy == null || copy.leader() == null)) {
                 return new Health(false, "waiting for shard " + shard + " to have a leader");
             }
         }
