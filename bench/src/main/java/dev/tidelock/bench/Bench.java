@@ -25,7 +25,7 @@ public final class Bench {
             ResultFiles.prepare(options.result);
         }
         try (Tidelock connection = Tidelock.connect(options.cluster);
-                History history = options.history == null ? null : new History(options.history)) {
+                History history = options.history == null ? null : new History(options.history, Long.MAX_VALUE)) {
             return new Run(options, workload, new Cluster(connection.admin())).perform(history);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -35,7 +35,9 @@ public final class Bench {
 
     /** Makes one report of the {@linkplain BenchOptions#result results} of all the processes of a run. */
     public static Report merge(Path workload, List<Path> results) {
-        return new Reporter(ResultFiles.merge(workload, results)).whole();
+        try (Results merged = ResultFiles.merge(workload, results)) {
+            return new Reporter(merged).whole();
+        }
     }
 
     /** The connectors that a workload deploys, by name, as the history checker needs them. */

@@ -1,6 +1,7 @@
 package dev.tidelock.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.bench.Workload.Deployment;
 import dev.tidelock.client.AdminClient;
@@ -8,6 +9,7 @@ import dev.tidelock.client.TidelockException;
 import dev.tidelock.model.Json;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,13 +48,27 @@ final class Cluster {
         }
 
         long bufferedItems(Set<String> connectors) {
-            return json.path("connectors")
-                    .valueStream()
-                    .filter(connector ->
-                            connectors.contains(connector.path("name").asText()))
-                    .flatMap(connector -> connector.path("buffers").valueStream())
-                    .mapToLong(buffer -> buffer.path("fill").asLong())
+            return fills(connectors).values().stream()
+                    .flatMap(buffers -> buffers.values().stream())
+                    .mapToLong(Long::longValue)
                     .sum();
+        }
+
+        /** The most that each buffer holds, by connector and name. One whose fill is not known may be full. */
+        Map<String, Map<String, Long>> fills(Set<String> connectors) {
+            Map<String, Map<String, Long>> fills = new HashMap<>();
+            for (JsonNode connector : json.path("connectors")) {
+                Map<String, Long> buffers = new HashMap<>();
+                for (JsonNode buffer : connector.path("buffers")) {
+                    buffers.put(
+                            buffer.path("name").asText(),
+                            buffer.path(buffer.hasNonNull("fill") ? "fill" : "capacity")
+                                    .asLong());
+                }
+                buffers.values().removeIf(fill -> fill == 0);
+                fills.put(connector.path("name").asText(), buffers);
+            }
+            return Maps.toMap(connectors, name -> fills.getOrDefault(name, Map.of()));
         }
 
         private List<JsonNode> servers() {
@@ -74,8 +90,8 @@ final class Cluster {
         return new Status(call("status", Map.of()));
     }
 
-    /** Never replaces a different connector of the same name, which may hold somebody's items. */
-    void deploy(Deployment deployment) {
+    /** Never replaces a different connector of the same name, which may hold somebody's items. Returns whether it is new. */
+    boolean deploy(Deployment deployment) {
         JsonNode reply;
         try {
             reply = call(
@@ -96,6 +112,7 @@ final class Cluster {
             throw new WorkloadException(deployment.place() + ": a different connector is deployed as "
                     + deployment.name() + "; undeploy it first");
         }
+        return reply.path("changed").asBoolean();
     }
 
     private JsonNode call(String method, Map<String, Object> request) {

@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes each request and its answer as a line of JSON, with times in nanoseconds since 1970. */
@@ -20,7 +21,12 @@ final class History implements AutoCloseable {
     private @Nullable IOException failure;
     private volatile boolean drained;
 
-    History(Path file) {
+    private long roomBytes;
+    private volatile long endNs = Long.MAX_VALUE;
+
+    /** Once about {@code limitBytes} are written, the history ends: it takes only requests that were sent before then. */
+    History(Path file, long limitBytes) {
+        roomBytes = limitBytes;
         this.file = file;
         try {
             out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20);
@@ -34,18 +40,34 @@ final class History implements AutoCloseable {
         drained = true;
     }
 
-    /** One client's lines. */
-    final class Log {
+    /** When it reached its limit, or {@link Long#MAX_VALUE}. */
+    long endNs() {
+        return endNs;
+    }
+
+    /** One client's lines, in each of some histories. */
+    static final class Log {
+        private final List<History> histories;
         private final String opening;
         private final Timeline timeline;
 
-        Log(String operation, String port, String client, Timeline timeline) {
+        Log(List<History> histories, String operation, String port, String client, Timeline timeline) {
+            this.histories = histories;
             this.timeline = timeline;
             opening = "{\"op\":\"" + operation + "\",\"port\":" + TextNode.valueOf(port) + ",\"client\":"
                     + TextNode.valueOf(client) + ",\"seq\":";
         }
 
         void add(Outcome outcome, @Nullable Payload value, long sentNanos, long answeredNanos) {
+            for (History history : histories) {
+                if (timeline.toEpochNanos(sentNanos) <= history.endNs) {
+                    add(history, outcome, value, sentNanos, answeredNanos);
+                }
+            }
+        }
+
+        private void add(
+                History history, Outcome outcome, @Nullable Payload value, long sentNanos, long answeredNanos) {
             StringBuilder line = new StringBuilder(256).append(opening).append(outcome.seq());
             line.append(",\"sentNs\":").append(timeline.toEpochNanos(sentNanos));
             line.append(",\"answeredNs\":").append(timeline.toEpochNanos(answeredNanos));
@@ -55,13 +77,13 @@ final class History implements AutoCloseable {
                             .append(completed.stepId())
                             .append('"');
                 case Outcome.Refused _ ->
-                    line.append(",\"outcome\":\"refused\"").append(drained ? ",\"drained\":true" : "");
+                    line.append(",\"outcome\":\"refused\"").append(history.drained ? ",\"drained\":true" : "");
                 case Outcome.Unknown _ -> line.append(",\"outcome\":\"unknown\"");
             }
             if (value != null) {
                 line.append(value.opaque() ? ",\"opaque\":true,\"value\":" : ",\"value\":");
             }
-            write(line.toString().getBytes(UTF_8), value == null ? new byte[0] : oneLine(value));
+            history.write(line.toString().getBytes(UTF_8), value == null ? new byte[0] : oneLine(value), timeline);
         }
     }
 
@@ -77,7 +99,11 @@ final class History implements AutoCloseable {
         return bytes;
     }
 
-    private synchronized void write(byte[] fields, byte[] value) {
+    private synchronized void write(byte[] fields, byte[] value, Timeline timeline) {
+        roomBytes -= fields.length + value.length;
+        if (roomBytes < 0 && endNs == Long.MAX_VALUE) {
+            endNs = timeline.toEpochNanos(timeline.now());
+        }
         try {
             if (failure == null) {
                 out.write(fields);

@@ -228,7 +228,7 @@ final class Reader {
         public void onError(long seq, TidelockException error) {
             stage.failed(port, error);
             onOutcome(new Outcome.Unknown(seq, String.valueOf(error.getMessage())));
-            checker.unknown(sentNanos);
+            checker.unknown(seq, sentNanos);
         }
     }
 }

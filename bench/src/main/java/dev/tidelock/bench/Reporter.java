@@ -38,13 +38,18 @@ final class Reporter {
 
     Report whole() {
         ObjectNode report = figures();
-        Findings findings = LiveChecker.finish(results.checkers.values(), results.drained);
-        report.put("violations", findings.count());
+        Findings live = LiveChecker.finish(results.checkers.values(), results.drained);
         Map<String, Long> byConnector = new HashMap<>();
-        if (findings.count() > 0) {
+        if (live.count() > 0) {
             results.checkers.forEach((name, checker) ->
                     byConnector.put(name, checker.finish(results.drained).count()));
         }
+        // The search would only find again what the sums have found.
+        Map<String, Findings> searched = results.transcript.check(name -> byConnector.getOrDefault(name, 0L) == 0);
+        searched.forEach((name, found) -> byConnector.merge(name, found.count(), Long::sum));
+        Findings findings = Findings.of(List.of(live, Findings.of(searched.values())));
+        report.put("violations", findings.count());
+        report.put("drained", results.drained && live.undecided().isEmpty());
         for (int i = 0; i < load.size(); i++) {
             long count = load.get(i).ports().stream()
                     .map(Port::connector)
@@ -160,8 +165,11 @@ final class Reporter {
         if (report.path("backlog").asLong() >= Math.max(1, tally.puts / seconds)) {
             misses.add("the backlog is a second's worth or more");
         }
-        if (!results.drained || !results.errors.isEmpty()) {
-            misses.add(results.drained ? "a client failed" : "the connectors did not drain");
+        if (!report.path("drained").asBoolean()) {
+            misses.add("the connectors did not drain");
+        }
+        if (!results.errors.isEmpty()) {
+            misses.add("a client failed");
         }
         return misses;
     }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that one process has seen of a run, or that several have. */
-final class Results {
+final class Results implements AutoCloseable {
     private static final int MAX_ERRORS = 10;
     private static final int TIMED_ITEMS = 4_000_000;
     /** Fewer when they have to be carried between machines. */
@@ -35,17 +35,20 @@ final class Results {
             List<byte[]> steps,
             Map<Integer, Long> acknowledgedAtStop,
             List<Deliveries.Saved> deliveries,
-            Map<String, byte[]> digests) {
-        static final int VERSION = 1;
+            Map<String, byte[]> digests,
+            Transcript.Saved transcript) {
+        static final int VERSION = 2;
     }
 
     final Workload workload;
     final Setting setting;
     final Cast cast;
     final List<Tally> tallies;
+    final Transcript transcript;
     final Map<String, LiveChecker> checkers = new LinkedHashMap<>();
     final Map<Integer, Long> acknowledgedAtStop = new HashMap<>();
     final Set<String> errors = new ConcurrentSkipListSet<>();
+    /** Whether the cluster was available and quiet at the end. */
     boolean drained = true;
 
     private final List<StepCounter> steps;
@@ -54,6 +57,7 @@ final class Results {
     Results(Workload workload, Setting setting, boolean partial) {
         this.workload = workload;
         this.setting = setting;
+        transcript = new Transcript(workload, partial);
         cast = new Cast(workload, setting.rate(), setting.seed(), setting.sites());
         tallies = Stream.generate(Tally::new).limit(workload.load().size()).toList();
         steps = Stream.generate(StepCounter::new).limit(workload.load().size()).toList();
@@ -74,6 +78,20 @@ final class Results {
                 name -> new LiveChecker(
                         name,
                         Objects.requireNonNull(workload.deployments().get(name)).connector()));
+    }
+
+    /** Tells the checkers what the buffers hold. */
+    void noteFills(Cluster.Status status) {
+        status.fills(checkers.keySet())
+                .forEach((connector, fills) -> checker(connector).buffered(fills));
+    }
+
+    /** Whether buffers hold acknowledged items that waiting readers would get. */
+    boolean awaitsItems(Cluster.Status status) {
+        noteFills(status);
+        return status.fills(checkers.keySet()).entrySet().stream()
+                .anyMatch(connector -> !connector.getValue().isEmpty()
+                        && !checker(connector.getKey()).finish(true).undecided().isEmpty());
     }
 
     StepCounter steps(int entryIndex) {
@@ -122,7 +140,8 @@ final class Results {
                 steps.stream().map(StepCounter::registers).toList(),
                 acknowledgedAtStop,
                 seen,
-                digests);
+                digests,
+                transcript.save());
     }
 
     void merge(Saved saved) {
@@ -137,5 +156,11 @@ final class Results {
                 .forEach(seen ->
                         Objects.requireNonNull(deliveries(seen.writer())).merge(seen));
         saved.digests().forEach((connector, digest) -> checker(connector).merge(digest));
+        transcript.merge(saved.transcript());
+    }
+
+    @Override
+    public void close() {
+        transcript.close();
     }
 }

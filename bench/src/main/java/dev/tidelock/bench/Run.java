@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -52,28 +53,34 @@ final class Run {
                 .forEach(entry -> require(
                         rate != null || entry.share() == 0,
                         entry.place() + ": a 'share' needs a rate; give --rate, or 'rate' in the file"));
-        Results results = new Results(workload, setting(rate == null ? 0 : rate), options.isPartial());
+        try (Results results = new Results(workload, setting(rate == null ? 0 : rate), options.isPartial())) {
+            return perform(results, history);
+        }
+    }
+
+    private Report perform(Results results, @Nullable History history) throws InterruptedException {
         List<Member> members = results.cast.part(options.site, options.part, options.parts);
 
         options.say("deploying " + workload.deployments().size() + " connectors");
-        inParallel(workload.deployments().values(), DEPLOYS_AT_ONCE, cluster::deploy);
+        inParallel(workload.deployments().values(), DEPLOYS_AT_ONCE, deployment -> {
+            if (cluster.deploy(deployment)) {
+                results.transcript.noteNew(deployment.name());
+            }
+        });
         Cluster.Status status = cluster.status();
+        Set<String> connectors = workload.deployments().keySet();
+        results.transcript.noteFillsAtStart(status.fills(connectors));
         try {
             options.say("opening " + members.size() + " clients");
             open(members, results, status);
             Timeline timeline = drive(members, results, history);
             options.say("draining");
             all(Actor::drain);
-            var connectors = workload.deployments().keySet();
-            results.drained = new Drain(
-                            cluster,
-                            connectors,
-                            status.bufferedItems(connectors),
-                            options.isPartial(),
-                            actors,
-                            timeline)
+            Drain.End end = new Drain(
+                            cluster, results, status.bufferedItems(connectors), options.isPartial(), actors, timeline)
                     .await();
-            if (history != null && results.drained) {
+            results.drained = end != Drain.End.GAVE_UP;
+            if (history != null && end == Drain.End.DRAINED) {
                 history.noteDrained();
             }
         } finally {
@@ -81,6 +88,11 @@ final class Run {
             all(Actor::close);
         }
         actors.forEach(Actor::report);
+        try {
+            results.noteFills(cluster.status());
+        } catch (TidelockException e) {
+            results.drained = false;
+        }
         if (options.result != null) {
             ResultFiles.write(options.result, options.workload, results, members);
         }

@@ -2,8 +2,10 @@ package dev.tidelock.bench;
 
 import dev.tidelock.client.PortSession;
 import dev.tidelock.client.TidelockException;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,12 @@ record Stage(
         long timerGridNanos) {
 
     History.@Nullable Log log(String operation, PortSession session) {
-        return history == null ? null : history.new Log(operation, session.port(), session.client(), timeline);
+        List<History> histories = Stream.concat(
+                        Stream.ofNullable(history), results.transcript.historyFor(session.port()).stream())
+                .toList();
+        return histories.isEmpty()
+                ? null
+                : new History.Log(histories, operation, session.port(), session.client(), timeline);
     }
 
     void at(long nanos, ScheduledExecutorService thread, Runnable task) {

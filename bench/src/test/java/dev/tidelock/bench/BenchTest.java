@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BenchTest {
     private static final String QUEUE = "import reo.fifo; c(in, out) { fifo<100000>(in, out) }";
     private static final String FORK = "import reo.sync; c(in, left, right) { sync(in, left) sync(in, right) }";
+    private static final String LOSSY = "import reo.lossy; c(in, out) { lossy(in, out) }";
     private static final String PUT = "{put: c/in, share: 1, bytes: [100, 300], fields: {teu: [1, 2]}}";
     private static final String TAKE_ALL = "{take: 'c/*'}";
 
@@ -132,6 +135,86 @@ class BenchTest {
     }
 
     @Test
+    void itemsThatADisconnectedReaderLeftInABufferAreNotLostButTheRunIsNotHeld() throws IOException {
+        Path history = folder.resolve("history.jsonl");
+        Path workload = workload(QUEUE, PUT, "{take: c/out, window: 1}");
+        bufferThatLosesItsReader(_ -> false);
+
+        Report report = Bench.run(options(workload).history(history));
+
+        assertThat(report.violations()).isZero();
+        assertThat(report.held()).isFalse();
+        assertThat(report.fields().path("drained").asBoolean(true)).isFalse();
+        assertThat(report.fields().path("undecided").toString()).containsPattern("c/out has yet to get \\d+ ");
+        HistoryChecker checker = new HistoryChecker(Bench.connectors(workload));
+        checker.read(history);
+        assertThat(checker.check().violations()).isEmpty();
+    }
+
+    @Test
+    void aReaderThatComesBackLateIsWaitedFor() throws IOException {
+        bufferThatLosesItsReader(_ -> false);
+        var late = CompletableFuture.delayedExecutor(9, TimeUnit.SECONDS);
+
+        JsonNode report = Bench.run(options(workload(QUEUE, PUT, TAKE_ALL))
+                        .onLoadStart(() -> late.execute(() -> cluster.reconnect("c/out"))))
+                .fields();
+
+        assertThat(report.path("violations").asInt(-1)).isZero();
+        assertThat(report.path("drained").asBoolean()).isTrue();
+    }
+
+    @Test
+    void catchesALostItemThoughItsReaderIsDisconnected() throws IOException {
+        bufferThatLosesItsReader(item -> item == 10);
+
+        assertFinds("LOST", Bench.run(options(workload(QUEUE, PUT, TAKE_ALL))));
+    }
+
+    @Test
+    void catchesALossWhileATakeWaited() throws IOException {
+        cluster.lossy("c/in", "c/out", item -> item == 30);
+
+        assertFinds("lost an item that it could have passed", Bench.run(slowLossyRun()));
+    }
+
+    @Test
+    void catchesALossWhileATakeOfAnotherProcessWaited() throws IOException {
+        cluster.lossy("c/in", "c/out", item -> item == 30);
+        BenchOptions whole = slowLossyRun();
+
+        List<Path> results = runInParts(
+                List.of("a", "b"), () -> options(whole.workload).rate(10.0).duration(whole.duration));
+
+        assertFinds("lost an item that it could have passed", Bench.merge(whole.workload, results));
+    }
+
+    @Test
+    void aLossWithNoTakeWaitingIsNoViolation() throws IOException {
+        cluster.lossy("c/in", "c/out", _ -> false);
+
+        JsonNode report = Bench.run(options(workload(LOSSY, PUT, "{take: c/out, rate: 50}")))
+                .fields();
+
+        assertThat(report.path("takesPerSecond").asDouble())
+                .isLessThan(report.path("putsPerSecond").asDouble());
+        assertThat(report.path("violations").asInt(-1)).isZero();
+        assertThat(report.has("undecided")).isFalse();
+    }
+
+    @Test
+    void catchesALossBeforeABufferThatHadRoom() throws IOException {
+        AtomicInteger count = new AtomicInteger();
+        cluster.buffer(
+                "c/in",
+                "c/out",
+                (items, item) -> items.addAll(count.incrementAndGet() == 100 ? List.of() : List.of(item)));
+        String connector = "import reo.lossy; import reo.fifo; c(in, out) { lossy(in, x) fifo<100000>(x, out) }";
+
+        assertFinds("NOT_ALLOWED", Bench.run(options(workload(connector, PUT, TAKE_ALL))));
+    }
+
+    @Test
     void aSlowReaderLeavesABacklogThatIsDrained() throws IOException {
         cluster.buffer("c/in", "c/out", Deque::add);
 
@@ -166,16 +249,7 @@ class BenchTest {
     void partsMergeIntoOneReportThatSeesAcrossThem() throws IOException {
         cluster.sync("c/in", List.of("c/left", "c/right"), item -> item == 100);
         Path workload = workload(FORK, PUT, TAKE_ALL);
-        Instant start = Instant.now().plusSeconds(3);
-        List<String> sites = List.of("a", "b", "c");
-        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            sites.stream()
-                    .map(site -> options(workload).site(site).startAt(start).result(folder.resolve(site)))
-                    .map(options -> CompletableFuture.supplyAsync(() -> Bench.run(options), threads))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        }
-        List<Path> results = sites.stream().map(folder::resolve).toList();
+        List<Path> results = runInParts(List.of("a", "b", "c"), () -> options(workload));
 
         Report report = Bench.merge(workload, results);
 
@@ -183,6 +257,36 @@ class BenchTest {
         assertThat(report.fields().path("p99Ms").asDouble()).isPositive();
         assertThat(report.fields().path("deliveryP99Ms").asDouble()).isPositive();
         assertThatThrownBy(() -> Bench.merge(workload, results.subList(0, 2))).hasMessageContaining("is missing");
+    }
+
+    private List<Path> runInParts(List<String> sites, Supplier<BenchOptions> options) {
+        Instant start = Instant.now().plusSeconds(3);
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            sites.stream()
+                    .map(site -> options.get().site(site).startAt(start).result(folder.resolve(site)))
+                    .map(part -> CompletableFuture.supplyAsync(() -> Bench.run(part), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        return sites.stream().map(folder::resolve).toList();
+    }
+
+    /** So slow that the reader's first takes are still waiting when the arrival bound has passed. */
+    private BenchOptions slowLossyRun() throws IOException {
+        return options(workload(LOSSY, "{put: c/in, share: 1, site: a}", "{take: c/out, window: 100, site: b}"))
+                .rate(10.0)
+                .duration(Duration.ofSeconds(5));
+    }
+
+    /** The reader is disconnected after the fiftieth item, and the items whose number is {@code lost} vanish. */
+    private void bufferThatLosesItsReader(IntPredicate lost) {
+        AtomicInteger count = new AtomicInteger();
+        cluster.buffer("c/in", "c/out", (items, item) -> {
+            items.addAll(lost.test(count.incrementAndGet()) ? List.of() : List.of(item));
+            if (count.get() == 50) {
+                cluster.disconnect("c/out");
+            }
+        });
     }
 
     /** The buffer handles its hundredth item with {@code fault}. */

@@ -5,6 +5,7 @@ import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +20,19 @@ final class Books {
     final Wiring wiring;
     final Catchment catchment;
     final List<Digest> digests;
+    final boolean drained;
     /** By {@link ItemId#stream}. */
     final Map<Long, Source> sources = new LinkedHashMap<>();
 
     private final List<List<Digest.Takes>> readers = new ArrayList<>();
     private final BitSet cloggedBuffers = new BitSet();
+    private final Map<String, Long> buffered = new HashMap<>();
 
     Books(String name, Wiring wiring, Routes routes, List<Digest> digests, boolean drained) {
         this.name = name;
         this.wiring = wiring;
         this.digests = digests;
+        this.drained = drained;
         catchment = new Catchment(wiring);
         for (int port = 0; port < wiring.portCount(); port++) {
             readers.add(new ArrayList<>());
@@ -36,6 +40,7 @@ final class Books {
         for (Digest digest : digests) {
             digest.readers().forEach(reader -> readers.get(reader.port()).add(reader));
             digest.writers().forEach(writer -> addSources(writer, routes));
+            digest.buffered().forEach((buffer, fill) -> buffered.merge(buffer, fill, Math::max));
         }
         if (drained) {
             findClogs(routes);
@@ -84,6 +89,19 @@ final class Books {
     /** Whether such items may rightly still be in a buffer. */
     boolean mayLinger(Route route) {
         return cloggedBuffers.intersects(route.buffers());
+    }
+
+    /** The most items that can still be on their way to the ports, whether rightly or not. */
+    long mayHold(BitSet ports, boolean lingering) {
+        return lingering ? catchment.capacity(ports) : stillBuffered(ports);
+    }
+
+    /** How many items the cluster said were in buffers before the ports, after the run. */
+    long stillBuffered(BitSet ports) {
+        return buffered.entrySet().stream()
+                .filter(fill -> fill.getValue() > 0 && catchment.mayFeed(fill.getKey(), ports))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     List<Digest.Takes> readers(int port) {

@@ -18,9 +18,14 @@ final class Catchment {
     private final Map<Integer, Long> lanes = new HashMap<>();
     private final BitSet altered = new BitSet();
     private final Map<BitSet, Long> capacities = new HashMap<>();
+    private final Map<BitSet, BitSet> upstreams = new HashMap<>();
+    private final Map<String, Integer> nodesByName = new HashMap<>();
 
     Catchment(Wiring wiring) {
         this.wiring = wiring;
+        for (int node = 0; node < wiring.nodeCount(); node++) {
+            nodesByName.put(wiring.connector().nodes().get(node), node);
+        }
         leftovers = new long[wiring.nodeCount()];
         Arrays.fill(leftovers, ENDLESS);
         BitSet all = new BitSet();
@@ -73,15 +78,27 @@ final class Catchment {
 
     /** The number of places in all buffers from which an item can reach one of the ports. */
     long capacity(BitSet ports) {
-        return capacities.computeIfAbsent(ports, _ -> {
+        return capacities.computeIfAbsent(
+                ports,
+                _ -> upstream(ports).stream()
+                        .flatMap(node -> Arrays.stream(wiring.writers(node)))
+                        .map(writer -> wiring.wire(writer).channel())
+                        .filter(wiring::isBuffer)
+                        .mapToLong(wiring::capacity)
+                        .sum());
+    }
+
+    /** Whether the items in a buffer, named {@code FROM->TO}, can reach one of the ports. True if the name says nothing. */
+    boolean mayFeed(String buffer, BitSet ports) {
+        Integer from = nodesByName.get(buffer.split("->", 2)[0]);
+        return from == null || upstream(ports).get(from);
+    }
+
+    private BitSet upstream(BitSet ports) {
+        return upstreams.computeIfAbsent(ports, _ -> {
             BitSet nodes = new BitSet();
             ports.stream().forEach(port -> nodes.or(wiring.upstream(wiring.portNode(port), _ -> true)));
-            return nodes.stream()
-                    .flatMap(node -> Arrays.stream(wiring.writers(node)))
-                    .map(writer -> wiring.wire(writer).channel())
-                    .filter(wiring::isBuffer)
-                    .mapToLong(wiring::capacity)
-                    .sum();
+            return nodes;
         });
     }
 }

@@ -17,13 +17,15 @@ import java.util.zip.GZIPOutputStream;
  * What the clients in one process saw of one connector. All its times are on one clock.
  *
  * @param found what single clients noticed by themselves
+ * @param buffered the most that each buffer held when these clients had finished, by name
  */
 record Digest(
         List<Puts> writers,
         List<Takes> readers,
         Sampler.Sample bySteps,
         Sampler.Sample byItems,
-        List<Violation> found) {
+        List<Violation> found,
+        Map<String, Long> buffered) {
     /**
      * The tally of one writer.
      *
@@ -55,6 +57,7 @@ record Digest(
      * @param streams the intact items, by {@link ItemId#stream}
      * @param foreignLate how many foreign values came after an item of this run
      * @param changed how many values had an id but were not intact
+     * @param unknownLast whether all takes without an outcome follow all that completed
      * @param sent when its completed and unknown takes were sent
      */
     record Takes(
@@ -65,6 +68,7 @@ record Digest(
             long foreignLate,
             long changed,
             long unknown,
+            boolean unknownLast,
             Timeline sent) {
         long completed() {
             return foreign
@@ -86,7 +90,7 @@ record Digest(
 
     /** The form in which digests travel. */
     record Envelope(int version, String connector, List<Digest> digests) {
-        static final int VERSION = 1;
+        static final int VERSION = 2;
 
         byte[] encode() {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();

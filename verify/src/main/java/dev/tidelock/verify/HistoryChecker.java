@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.model.Connector;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 
 /**
  * Checks complete records of what clients sent and got against the promises. Add every call, in any order and with all
@@ -106,6 +109,11 @@ public final class HistoryChecker {
         HistoryFile.read(file, this::add, call -> drainedReaders.add(Reader.of(call)));
     }
 
+    /** Adds what {@code edit} makes of each call in a file, and heeds no {@code drained} mark. */
+    public void read(Path file, Function<Call, Optional<Call>> edit) throws IOException {
+        HistoryFile.read(file, call -> edit.apply(call).ifPresent(this::add), _ -> {});
+    }
+
     /**
      * Adds one call.
      *
@@ -140,18 +148,21 @@ public final class HistoryChecker {
 
     /** Searches for an order of allowed steps that explains the calls. */
     public Findings check() {
+        return Findings.of(checkEach().values());
+    }
+
+    /** Like {@link #check}, by connector. */
+    public Map<String, Findings> checkEach() {
         checkState(!checked, "the history has been checked");
         checked = true;
-        Report report = new Report();
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(),
                 Thread.ofPlatform().name("verify").stackSize(STACK_BYTES).factory())) {
-            List<CompletableFuture<Findings>> results = recordings.values().stream()
-                    .map(recording -> CompletableFuture.supplyAsync(() -> check(recording), pool))
-                    .toList();
-            results.forEach(result -> report.add(result.join()));
+            Map<String, CompletableFuture<Findings>> results = new TreeMap<>();
+            recordings.forEach((name, recording) ->
+                    results.put(name, CompletableFuture.supplyAsync(() -> check(recording), pool)));
+            return ImmutableMap.copyOf(Maps.transformValues(results, CompletableFuture::join));
         }
-        return report.findings();
     }
 
     /** Each stage runs only if the ones before it found nothing, as it would find the same faults and say less. */

@@ -68,7 +68,7 @@ public final class LiveChecker {
         void took(long seq, long id, boolean intact, long step, long sentNs, long answeredNs);
 
         /** Reports a take that may have completed although its answer never came. */
-        void unknown(long sentNs);
+        void unknown(long seq, long sentNs);
 
         /** Reports a further answer to a take that was lately reported as completed. */
         void repeated(long seq, long id, Outcome outcome, long step);
@@ -84,6 +84,7 @@ public final class LiveChecker {
     private final Queue<WriterTally> writers = new ConcurrentLinkedQueue<>();
     private final Queue<ReaderTally> readers = new ConcurrentLinkedQueue<>();
     private final Queue<Digest> merged = new ConcurrentLinkedQueue<>();
+    private volatile Map<String, Long> buffered = Map.of();
 
     /** Starts a check of {@code connector}, which findings call {@code name}. */
     public LiveChecker(String name, Connector connector) {
@@ -145,6 +146,16 @@ public final class LiveChecker {
         return index;
     }
 
+    /**
+     * States how many items the connector's buffers may still hold, now that this process's clients have finished. So
+     * many missing items are undecided, and not lost.
+     *
+     * @param fills by the buffer's name, {@code FROM->TO}
+     */
+    public void buffered(Map<String, Long> fills) {
+        buffered = Map.copyOf(fills);
+    }
+
     /** All that this checker knows, in some tens of kilobytes. Call it after draining. */
     public byte[] digest() {
         return new Digest.Envelope(Digest.Envelope.VERSION, name, digests(SAMPLE_SENT)).encode();
@@ -157,7 +168,8 @@ public final class LiveChecker {
                 readers.stream().map(ReaderTally::digest).toList(),
                 shared.bySteps().sample(sampleSize),
                 shared.byItems().sample(lossy ? SAMPLE_KEPT : sampleSize / 2),
-                shared.report().findings().violations()));
+                shared.report().findings().violations(),
+                buffered));
         return digests;
     }
 
@@ -192,8 +204,9 @@ public final class LiveChecker {
                     new Books(checker.name, checker.wiring, checker.routes, checker.digests(SAMPLE_KEPT), drained);
             books.digests.forEach(digest -> digest.found().forEach(report::add));
             Map<Long, BitSet> settled = new HashMap<>();
+            long countBefore = report.findings().count();
             books.sources.forEach((stream, source) -> settled.put(stream, SourceAudit.run(books, source, report)));
-            PortAudit.run(books, report);
+            PortAudit.run(books, report.findings().count() > countBefore, report);
             SampleAudit.checkItems(books, settled, report);
             all.add(books);
         }

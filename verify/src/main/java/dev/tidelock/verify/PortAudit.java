@@ -16,14 +16,18 @@ import java.util.Map;
 final class PortAudit {
     private final Books books;
     private final Report report;
+    /** Whether missing items have been reported, which a count would only repeat. */
+    private boolean faulted;
 
-    private PortAudit(Books books, Report report) {
+    private PortAudit(Books books, boolean faulted, Report report) {
+        this.faulted = faulted;
         this.books = books;
         this.report = report;
     }
 
-    static void run(Books books, Report report) {
-        PortAudit audit = new PortAudit(books, report);
+    /** {@code faulted} says whether the items of single writers showed a fault already. */
+    static void run(Books books, boolean faulted, Report report) {
+        PortAudit audit = new PortAudit(books, faulted, report);
         for (int port = 0; port < books.wiring.portCount(); port++) {
             if (!books.readers(port).isEmpty()) {
                 audit.checkOrigins(port);
@@ -36,7 +40,7 @@ final class PortAudit {
                     .forEach(share -> owing.computeIfAbsent(share.ports(), _ -> new ArrayList<>())
                             .add(source));
         }
-        owing.forEach(audit::checkAlteredCount);
+        owing.forEach(audit::checkCount);
         owing.forEach(audit::checkFill);
     }
 
@@ -88,18 +92,38 @@ final class PortAudit {
         return most;
     }
 
-    /** Transformed items cannot be recognised, but they can be counted. */
-    private void checkAlteredCount(BitSet ports, List<Books.Source> sources) {
-        if (ports.stream().noneMatch(books.catchment::altered)) {
-            return;
-        }
+    /**
+     * Transformed items cannot be recognised, but they can be counted. And a buffer's content or a take without an
+     * outcome excuses one missing item, not one for each writer.
+     */
+    private void checkCount(BitSet ports, List<Books.Source> sources) {
+        boolean altered = ports.stream().anyMatch(books.catchment::altered);
         long owed = sources.stream()
                 .mapToLong(source -> source.kind().completed().count)
                 .sum();
+        long taken =
+                books.total(ports, reader -> altered ? reader.completed() : reader.changed() + got(reader, sources));
+        if (taken >= owed || (faulted && !altered)) {
+            return;
+        }
         boolean linger = sources.stream().anyMatch(source -> books.mayLinger(source.route()));
-        long held = linger ? books.catchment.capacity(ports) : 0;
-        long taken = books.total(ports, reader -> reader.completed() + reader.unknown());
-        report.add(LOST, owed - held - taken, "%s got %d items for %d that were put", books.place(ports), taken, owed);
+        long unknown = books.total(ports, Digest.Takes::unknown);
+        long lost = owed - taken - unknown - books.mayHold(ports, linger);
+        if (lost > 0) {
+            faulted = true;
+            report.add(LOST, lost, "%s got %d items for %d that were put", books.place(ports), taken, owed);
+        } else if (!linger || (!books.drained && unknown + books.stillBuffered(ports) > 0)) {
+            report.undecided(
+                    "%s has yet to get %d acknowledged items: its buffers hold up to %d, and %d takes have no known outcome"
+                            .formatted(books.place(ports), owed - taken, books.stillBuffered(ports), unknown));
+        }
+    }
+
+    private static long got(Digest.Takes reader, List<Books.Source> sources) {
+        return sources.stream()
+                .map(source -> reader.streams().get(source.stream()))
+                .mapToLong(stream -> stream == null ? 0 : stream.items().count)
+                .sum();
     }
 
     /** An acknowledged item for which no take has yet been sent must be in a buffer. This needs one clock. */

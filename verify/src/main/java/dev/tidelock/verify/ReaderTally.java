@@ -34,6 +34,8 @@ final class ReaderTally extends ClientTally implements LiveChecker.Reader {
 
     private final Map<Long, StreamTally> streams = new HashMap<>();
     private long firstItemSeq = Long.MAX_VALUE;
+    private long firstUnknownSeq = Long.MAX_VALUE;
+    private long lastCompletedSeq;
     private long foreign;
     private long foreignLate;
     private long changed;
@@ -45,6 +47,7 @@ final class ReaderTally extends ClientTally implements LiveChecker.Reader {
 
     @Override
     public synchronized void took(long seq, long id, boolean intact, long step, long sentNs, long answeredNs) {
+        lastCompletedSeq = Math.max(lastCompletedSeq, seq);
         if (id < 0) {
             foreign++;
             foreignLate += seq > firstItemSeq ? 1 : 0;
@@ -59,7 +62,8 @@ final class ReaderTally extends ClientTally implements LiveChecker.Reader {
     }
 
     @Override
-    public synchronized void unknown(long sentNs) {
+    public synchronized void unknown(long seq, long sentNs) {
+        firstUnknownSeq = Math.min(firstUnknownSeq, seq);
         unknown++;
         timeline.add(shared.sinceOriginNs(sentNs));
     }
@@ -69,6 +73,15 @@ final class ReaderTally extends ClientTally implements LiveChecker.Reader {
         streams.forEach((stream, tally) -> sums.put(
                 stream,
                 new Digest.Stream(tally.items.copy(), tally.highestId, tally.repeats, tally.overtaken, tally.oddSeq)));
-        return new Digest.Takes(port, client, sums, foreign, foreignLate, changed, unknown, timeline.copy());
+        return new Digest.Takes(
+                port,
+                client,
+                sums,
+                foreign,
+                foreignLate,
+                changed,
+                unknown,
+                firstUnknownSeq > lastCompletedSeq,
+                timeline.copy());
     }
 }

@@ -86,7 +86,7 @@ final class Replay {
                 }
                 reader.took(take.seq, id, true, take.firing.number, take.sentNs, take.answeredNs);
             } else if (take.uncertain() && !(drained && take.seq > lastSettled)) {
-                reader.unknown(take.sentNs);
+                reader.unknown(take.seq, take.sentNs);
             }
         }
     }

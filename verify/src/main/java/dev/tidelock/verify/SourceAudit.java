@@ -88,9 +88,15 @@ final class SourceAudit {
     private void compare(Route.Share share, Sum taken) {
         // A take whose answer is unknown, or whose value was damaged, may have had any of the items.
         long unseen = books.total(share.ports(), reader -> reader.unknown() + reader.changed());
-        long held = books.mayLinger(route) ? books.catchment.capacity(share.ports()) * share.most() : 0;
+        long held = books.mayHold(share.ports(), books.mayLinger(route)) * share.most();
+        // A sole reader's last takes cannot have had an item that was ahead of one that it got.
+        List<Digest.Takes> readers = books.readers(share.ports());
+        long unseenAhead = readers.size() == 1 && readers.getFirst().unknownLast()
+                ? readers.getFirst().changed()
+                : unseen;
         long missing =
-                Math.max(share.least() * acknowledged.count - held, overtakenForGood(share)) - taken.count - unseen;
+                Math.max(share.least() * acknowledged.count - held - unseen, overtakenForGood(share) - unseenAhead)
+                        - taken.count;
         long surplus = share.most() == Route.MANY ? 0 : taken.count - share.most() * (acknowledged.count + unsettled);
         if (missing > 0) {
             Violation.Kind kind = reachedOthersInItsStep(share, taken) ? HALF_DELIVERED : LOST;

@@ -217,6 +217,40 @@ class LiveCheckerTest {
     }
 
     @Test
+    void whatABufferStillHoldsExcusesThatManyItemsOfAllWritersTogether() {
+        LiveChecker checker = new LiveChecker("c", QUEUE);
+        checker.reader("out", "r");
+        for (int number = 0; number < 2; number++) {
+            LiveChecker.Writer writer = checker.writer("in", "w" + number, number);
+            for (long seq = 1; seq <= 3; seq++) {
+                writer.put(seq, writer.nextId(writer.kind(Value.NULL)), COMPLETED, 10L * number + seq, seq, seq + 1);
+            }
+        }
+
+        checker.buffered(Map.of("in->out", 6L));
+        assertThat(checker.finish(true).violations()).isEmpty();
+        assertThat(checker.finish(true).undecided()).singleElement().asString().contains("yet to get 6");
+        checker.buffered(Map.of("in->out", 5L));
+        assertThat(checker.finish(true).violations())
+                .containsExactly(new Violation(Kind.LOST, 1, "c/out got 0 items for 6 that were put"));
+    }
+
+    @Test
+    void aBufferExcusesNoItemAtAPortThatItDoesNotFeed() {
+        Run run = new Run(
+                new ConnectorBuilder()
+                        .fifo(8, "in", "out")
+                        .fifo(8, "other", "far")
+                        .ports("in other", "out far"),
+                true);
+        run.at("out").add(run.put(COMPLETED).inStep(-1));
+        run.put(COMPLETED);
+        run.remote.buffered(Map.of("other->far", 8L));
+
+        assertKinds(run.finish(true), Kind.LOST);
+    }
+
+    @Test
     void aRouterOwesAnItemToExactlyOneExit() {
         for (int copies = 0; copies <= 2; copies++) {
             Run run = new Run(ROUTER, true);

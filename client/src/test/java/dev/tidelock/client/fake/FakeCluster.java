@@ -50,6 +50,7 @@ public final class FakeCluster implements AutoCloseable {
     final Set<FakeStream> streams = new HashSet<>();
     final Set<FakeStream> unflushed = new HashSet<>();
     final List<Request> requests = new ArrayList<>();
+    final Set<String> disconnected = new HashSet<>();
     int leader;
     boolean losingAnswers;
 
@@ -57,6 +58,7 @@ public final class FakeCluster implements AutoCloseable {
     private final List<Server> servers = new ArrayList<>();
     private final List<String> addresses = new ArrayList<>();
     private final Set<Integer> paused = new HashSet<>();
+    private final Map<List<String>, Deque<ByteString>> buffers = new HashMap<>();
     private final List<Runnable> channels = new ArrayList<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final Future<?> expiring;
@@ -92,6 +94,7 @@ public final class FakeCluster implements AutoCloseable {
         FakePort in = add(input, true);
         FakePort out = add(output, false);
         Deque<ByteString> items = new ArrayDeque<>();
+        buffers.put(List.of(input, output), items);
         channels.add(() -> {
             for (Client writer = in.ready(); writer != null; writer = in.ready()) {
                 store.accept(items, writer.complete(++lastStep, null));
@@ -100,6 +103,33 @@ public final class FakeCluster implements AutoCloseable {
                 reader.complete(++lastStep, items.remove());
             }
         });
+    }
+
+    /** Passes each put if a take waits, and otherwise loses it. It also loses the items whose number is {@code wronged}. */
+    public synchronized void lossy(String input, String output, LongPredicate wronged) {
+        FakePort in = add(input, true);
+        FakePort out = add(output, false);
+        channels.add(() -> {
+            for (Client writer = in.ready(); writer != null; writer = in.ready()) {
+                Client reader = wronged.test(writer.nextSeq) ? null : out.ready();
+                ByteString item = writer.complete(++lastStep, null);
+                if (reader != null) {
+                    reader.complete(lastStep, item);
+                }
+            }
+        });
+    }
+
+    /** Ends the sessions at a port. Their clients find no leader for it until {@link #reconnect}. */
+    public synchronized void disconnect(String port) {
+        disconnected.add(port);
+        List.copyOf(streams).stream()
+                .filter(stream -> stream.port().equals(port))
+                .forEach(FakeStream::redirect);
+    }
+
+    public synchronized void reconnect(String port) {
+        disconnected.remove(port);
     }
 
     /** Tells every stream of a coming handover. */
@@ -200,7 +230,23 @@ public final class FakeCluster implements AutoCloseable {
                 .mapToObj(i -> "{\"site\": \"%c\", \"address\": \"%s\", \"up\": %b}"
                         .formatted('a' + i, addresses.get(i), !isPaused(i)))
                 .collect(Collectors.joining(
-                        ",", "{\"unavailable\": " + (leader == NO_LEADER ? 1 : 0) + ", \"servers\": [", "]}"));
+                        ",",
+                        "{\"unavailable\": " + (leader == NO_LEADER ? 1 : 0) + ", \"servers\": [",
+                        "], \"connectors\": [" + connectors() + "]}"));
+    }
+
+    private String connectors() {
+        return buffers.entrySet().stream()
+                .map(buffer -> {
+                    String[] input = buffer.getKey().get(0).split("/", 2);
+                    return "{\"name\": \"%s\", \"buffers\": [{\"name\": \"%s->%s\", \"fill\": %d}]}"
+                            .formatted(
+                                    input[0],
+                                    input[1],
+                                    buffer.getKey().get(1).split("/", 2)[1],
+                                    buffer.getValue().size());
+                })
+                .collect(Collectors.joining(","));
     }
 
     private Server start(int server) {

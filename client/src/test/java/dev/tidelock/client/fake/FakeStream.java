@@ -66,6 +66,10 @@ final class FakeStream implements StreamObserver<Request> {
         }
     }
 
+    String port() {
+        return open.getPort();
+    }
+
     void answer(Response response) {
         unsent.mergeFrom(response);
         cluster.unflushed.add(this);
@@ -98,7 +102,7 @@ final class FakeStream implements StreamObserver<Request> {
             fail(Error.Code.NO_SUCH_PORT, "there is no port " + request.getPort());
             return;
         }
-        if (cluster.leader != server) {
+        if (cluster.leader != server || cluster.disconnected.contains(request.getPort())) {
             redirect();
             return;
         }
