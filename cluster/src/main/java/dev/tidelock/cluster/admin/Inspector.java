@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Looks inside a deployed connector, for {@code inspect} and {@code describe}. It names the shards that are silent. */
 final class Inspector {
@@ -80,7 +81,7 @@ final class Inspector {
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
         List<Layout.BufferPlace> filled = layout.buffers().stream()
-                .filter(buffer -> ends.get(End.Kind.POP, buffer.name()) instanceof EndReport end && end.waiting() > 0)
+                .filter(buffer -> hasItems(ends.get(End.Kind.POP, buffer.name())))
                 .toList();
         Map<Layout.BufferPlace, Queries.Items> items = calls.answers(filled, buffer -> {
             int shard = buffer.reader().shard();
@@ -191,6 +192,10 @@ final class Inspector {
                 .distinct()
                 .map(shard -> "shard " + shard + ", last led by " + leaders.lastKnown(shard))
                 .toList();
+    }
+
+    private static boolean hasItems(@Nullable EndReport end) {
+        return end != null && end.waiting() > 0;
     }
 
     private static Inspect.Item shown(Queries.Item item, boolean asText) {
