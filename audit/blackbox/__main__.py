@@ -34,14 +34,15 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=", ".join(KINDS))
     parser.add_argument("--targets", nargs="+", default=[], metavar="ID", help="pick single victims among these")
     parser.add_argument("--suite", choices=SUITES, default="all", help="which connectors, on how many servers")
+    parser.add_argument("--launcher", type=Path, default=TIDELOCK, help="another build's bin/tidelock, to check that")
     parser.add_argument("--upgrade-from", type=Path, metavar="LAUNCHER",
-                        help="an earlier release's bin/tidelock, which runs each server until its first restart")
+                        help="an earlier release's bin/tidelock, whose servers are all killed after the calm start")
     parser.add_argument("--only", choices=["probes", "faults"], help="run one half")
     parser.add_argument("--port", type=int, default=24000, help="the first of the loopback ports, about four a server")
     parser.add_argument("--record", type=Path, help="judge this record of an earlier run, with no cluster")
     options = parser.parse_args()
-    if options.upgrade_from and (options.only != "faults" or "terminate" not in options.faults):
-        parser.error("--upgrade-from needs --only faults, and terminate among the faults")
+    if options.upgrade_from and options.only != "faults":
+        parser.error("--upgrade-from needs --only faults")
     streams = any(role.streams for case in SUITES[options.suite].cases for role in case.roles)
     if streams and not options.record and not importlib.util.find_spec("tidelock"):
         parser.error("this suite needs the Python client: run clients/python/build, "
@@ -51,7 +52,7 @@ def _options() -> argparse.Namespace:
 
 async def _run(options: argparse.Namespace, folder: Path, record: Record) -> list[Finding]:
     suite = SUITES[options.suite]
-    cluster = Cluster(folder, options.port, suite.servers, str(Path(options.upgrade_from or TIDELOCK).resolve()))
+    cluster = Cluster(folder, options.port, suite.servers, str((options.upgrade_from or options.launcher).resolve()))
     findings: list[Finding] = []
     try:
         await cluster.up()
@@ -60,7 +61,7 @@ async def _run(options: argparse.Namespace, folder: Path, record: Record) -> lis
             findings += await run_probes(cluster)
         if options.only != "probes":
             plan = Plan(suite.cases, options.faults, options.seconds, options.targets)
-            await drive(cluster, record, plan, options.seed)
+            await drive(cluster, record, plan, options.seed, str(options.launcher.resolve()))
     except Stuck as stuck:
         findings.append(Finding("progress", str(stuck)))
     finally:

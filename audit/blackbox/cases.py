@@ -1,7 +1,9 @@
 """The connectors under test: their text, where they run, who uses them, and what they mean."""
 
 import re
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from itertools import permutations
 
 from .clients import Role
 from .meanings import (Meaning, alternates, buffer, carries, conserves, in_turn, latest, loses_only_unread,
@@ -21,6 +23,7 @@ class Case:
     timed: bool = False  # Its puts are always enabled, so a wait is the cluster's own.
     waiting_port: str = ""  # Requests always wait here, and the first role sets off the steps that must heed them.
     is_moved: bool = False  # Redeploys move it although it is timed, and its puts are not timed meanwhile.
+    rewrites: list[str] = field(default_factory=list)  # Other texts with the same meaning, which redeploys draw from.
 
 
 def treo(ports: str, body: str) -> str:
@@ -103,8 +106,22 @@ _TIMED = [
          [shapes("in x y"), carries("in", "x y")], {"in": "a", "x": "b", "y": "c"}, timed=True),
 ]
 
+
+def _tenants(order: Sequence[str]) -> str:
+    """Alike instances, which differ only in the ports that they serve. `spare` is never used."""
+    ports = ", ".join(f"{name}In, {name}Out" for name in sorted(order))
+    lanes = " ".join(f"lane({name}In, {name}Out)" for name in order)
+    return f"import reo.fifo;\nlane(a, b) {{ fifo<4>(a, m) fifo<4>(m, b) }}\nmain({ports}) {{ {lanes} }}\n"
+
+
+_TENANTS = Case(
+    "tenants", _tenants("pq"),
+    [role for name in "pq" for role in (_put(f"{name}In"), _take(f"{name}Out", pause_s=0.1))],
+    [shapes("pIn", "pOut", "qIn", "qOut"), buffer("pIn", "pOut", 8), buffer("qIn", "qOut", 8)], {"p*": "a", "q*": "b"},
+    rewrites=[_tenants(order) for names in (["p", "q"], ["p", "q", "spare"]) for order in permutations(names)])
+
 CASES = [replace(case, name=f"{case.name}-cut") for case in _CUT] + [
-    replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + _TIMED
+    replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + _TIMED + [_TENANTS]
 
 
 def _corridor(name: str, hops: int, entry: str, roles: list[Role], meanings: list[Meaning], ports: str = "in") -> Case:
@@ -131,31 +148,30 @@ _CORRIDORS = [
 ]
 
 
-def _absences(sites: str) -> list[Case]:
-    """Each step rests on "nothing waits" at a port whose client may yet repeat a request after a failover."""
+def _absences(sites: str, name: str, absentee: Role) -> list[Case]:
+    """Steps rest on "nothing waits" at a port that has had a client, and none may be held for its return."""
     return [
-        Case(f"absent-reader-{sites}", treo("in, out", "lossy(in, out)"),
-             [_STEADY_WRITER, Role("take", "out", steady=True, once=True)],
+        Case(f"{name}-reader-{sites}", treo("in, out", "lossy(in, out)"), [_STEADY_WRITER, absentee],
              [shapes("in", "in out"), carries("in", "out")], dict(zip(["in", "out"], sites)),
              runs_dry=False, timed=True),
-        Case(f"absent-writer-{sites}", treo("high, low, out", "prioritymerger(high, low, out)"),
-             [Role("put", "high", steady=True, once=True), replace(_STEADY_WRITER, port="low"),
+        Case(f"{name}-writer-{sites}", treo("high, low, out", "prioritymerger(high, low, out)"),
+             [replace(absentee, method="put", port="high"), replace(_STEADY_WRITER, port="low"),
               Role("take", "out", pause_s=0.005, steady=True)],
              [shapes("high out", "low out"), carries("high low", "out")], dict(zip(["low", "high", "out"], sites)),
              timed=True),
     ]
 
 
-def _presences(sites: str, quiet: bool, streams: bool) -> list[Case]:
-    """No step may rest on "nothing waits". At a quiet port, requests wait for seconds while none comes or ends."""
-    label = f"{'quiet' if quiet else 'busy'}-{'grpc' if streams else 'http'}-{sites}"
-    pacer = Role("put", "in", window=1, pause_s=0.2 if quiet else 0.03, rest_s=2.1 if quiet else 0.04, steady=True)
-    waiter = Role("take", "out", window=2 if quiet else 40, pause_s=0.005, steady=True, streams=streams)
+def _presences(sites: str, name: str, waiter: Role) -> list[Case]:
+    """No step may pass the waiter over. Unless it is busy, it waits for seconds while no request comes or ends."""
+    busy = name.startswith("busy")
+    pacer = Role("put", "in", window=1, pause_s=0.03 if busy else 0.2, rest_s=0.04 if busy else 2.1, steady=True)
+    prefix = "leaving-" if waiter.leaves else ""
     return [
-        Case(f"lossy-{label}", treo("in, out", "lossy(in, out)"), [pacer, waiter],
+        Case(f"{prefix}lossy-{name}-{sites}", treo("in, out", "lossy(in, out)"), [pacer, waiter],
              [shapes("in", "in out"), carries("in", "out"), loses_only_unread("in", "out")],
-             dict(zip(["in", "out"], sites)), runs_dry=False, timed=True, waiting_port="out", is_moved=not streams),
-        Case(f"priority-{label}", treo("high, low, out", "prioritymerger(high, low, out)"),
+             dict(zip(["in", "out"], sites)), runs_dry=False, timed=True, waiting_port="out", is_moved=True),
+        Case(f"{prefix}priority-{name}-{sites}", treo("high, low, out", "prioritymerger(high, low, out)"),
              [replace(pacer, method="take", port="out"), replace(waiter, method="put", port="high"),
               Role("put", "low", steady=True)],
              [shapes("high out", "low out"), carries("high low", "out"), prefers_writer("high", "out")],
@@ -163,6 +179,18 @@ def _presences(sites: str, quiet: bool, streams: bool) -> list[Case]:
     ]
 
 
+# Its timeout outlasts every fault.
+_WAITER = Role("take", "out", window=2, pause_s=0.005, steady=True, timeout_ms=40_000)
+_LONER = replace(_WAITER, window=1, shuns=False, hides=True)
+_WAITERS = {
+    "busy-http": replace(_WAITER, window=40),
+    "busy-grpc": replace(_WAITER, window=40, streams=True),
+    "quiet-http": replace(_WAITER, shuns=False),
+    "quiet-grpc": replace(_WAITER, streams=True),
+    "away-http": _LONER,
+    "fickle-http": replace(_LONER, leaves=True),
+}
+_ABSENTEES = {"absent": replace(_LONER, once=True), "gone": replace(_LONER, pause_s=0.05)}
 _PLACEMENTS = ["aaa", "bbb", "ccc", "abc", "bca", "cab"]
 
 
@@ -175,7 +203,8 @@ class Suite:
 SUITES = {
     "all": Suite(6, CASES),
     "corridors": Suite(12, _CORRIDORS + [case for case in CASES if case.name.endswith("-cut") and not case.timed][:4]),
-    "absences": Suite(3, _TIMED + [case for sites in _PLACEMENTS for case in _absences(sites)]),
-    "presences": Suite(3, [case for sites in _PLACEMENTS for quiet in (False, True) for streams in (False, True)
-                           for case in _presences(sites, quiet, streams)]),
+    "absences": Suite(3, _TIMED + [case for sites in _PLACEMENTS for name, role in _ABSENTEES.items()
+                                   for case in _absences(sites, name, role)]),
+    "presences": Suite(3, [case for sites in _PLACEMENTS for name, role in _WAITERS.items()
+                           for case in _presences(sites, name, role)]),
 }

@@ -26,6 +26,10 @@ class Role:
     once: bool = False  # It does one operation, and is from then on known but absent.
     rest_s: float = 0  # Added to each random pause.
     streams: bool = False  # Over gRPC. Such a role must be steady.
+    timeout_ms: int = 6000  # Of a steady client.
+    shuns: bool = True  # It moves away from a server shortly before that fails.
+    hides: bool = False  # It sends nothing, not even a repeat, from the start of a fault until all is well again.
+    leaves: bool = False  # It often hangs up or sets a short timeout, and then stays away for seconds.
 
 
 class Client:
@@ -69,9 +73,11 @@ class Client:
         if tricky and self._chance(0.1):
             group.create_task(self._ask(seq))
         while seq not in self._settled:
-            await self._ask(seq, hang_up=tricky and self._chance(0.08))
+            while self.role.hides and self._record.faults and self._record.faults[-1].recovered > now():
+                await asyncio.sleep(0.1)
+            await self._ask(seq, hang_up=self._chance(0.5 if self.role.leaves else 0.08 if tricky else 0))
             if seq not in self._settled:
-                await asyncio.sleep(0.02)
+                await asyncio.sleep(self._random.uniform(2, 5) if self.role.leaves else 0.02)
         if tricky and self._chance(0.2):
             earlier = self._random.choice([seq, self._random.randint(1, seq)])
             if earlier in self._settled:
@@ -80,7 +86,9 @@ class Client:
             group.create_task(self._send("done", {"done": self._done(), "timeoutMs": 1000}))
 
     async def _ask(self, seq: int, hang_up: bool = False, altered: bool = False) -> None:
-        timeout_ms = 6000 if self.role.steady else self._random.choice([0, 10, 40, 200, 1000, 1000, 2000, 2000])
+        timeout_ms = self.role.timeout_ms
+        if not self.role.steady or (self.role.leaves and not hang_up and self._chance(0.5)):
+            timeout_ms = self._random.choice([0, 10, 40, 200, 1000, 1000, 2000, 2000])
         request: dict[str, Any] = {"seq": seq, "timeoutMs": timeout_ms}
         if self.role.method == "put":
             request["value"] = {"altered": seq} if altered else self._values[seq]
@@ -100,11 +108,13 @@ class Client:
                     altered: bool = False) -> Exchange:
         endpoints = self._cluster.endpoints
         # The others mostly avoid failing servers too, or all their windows would be stuck there.
-        if self.role.steady or self._chance(0.85):
+        if self.role.shuns and (self.role.steady or self._chance(0.85)):
             endpoints = [each for each in endpoints if each.name not in self._cluster.shunned] or endpoints
         endpoint = self._random.choice(endpoints)
         request = {**self._identity, **fields}
-        patience_s = self._random.uniform(0.001, 0.04) if hang_up else fields["timeoutMs"] / 1000 + GRACE_S
+        patience_s = fields["timeoutMs"] / 1000 + GRACE_S
+        if hang_up:
+            patience_s = self._random.uniform(0.001, 1.5 if self.role.leaves else 0.04)
         exchange = Exchange(method, request, endpoint.name, now(), float("inf"), NO_ANSWER, {}, hang_up, altered)
         self._record.exchanges.append(exchange)
         reply = await endpoint.call(method, request, patience_s)

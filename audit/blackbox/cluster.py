@@ -5,6 +5,7 @@ import json
 import os
 import signal
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -39,19 +40,21 @@ class Cluster:
         self.port = port
         self.size = size
         self.launcher = launcher
-        self._outdated_pids: set[int] = set()
         self.data = folder / "cluster"
         self.endpoints: list[Endpoint] = []
         self.shunned: list[str] = []  # Servers that are, or are about to be, on the failing side.
         self.environment = {**os.environ, "TIDELOCK_CLUSTER": f"127.0.0.1:{port}"}
         self._command_slots = asyncio.Semaphore(6)
 
-    async def run(self, *arguments: str, stdin: str = "") -> Ran:
+    async def start(self, *arguments: str) -> asyncio.subprocess.Process:
         pipe = asyncio.subprocess.PIPE
+        return await asyncio.create_subprocess_exec(
+            self.launcher, *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=self.environment, cwd=self.folder
+        )
+
+    async def run(self, *arguments: str, stdin: str = "") -> Ran:
         async with self._command_slots:
-            process = await asyncio.create_subprocess_exec(
-                self.launcher, *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=self.environment, cwd=self.folder
-            )
+            process = await self.start(*arguments)
             try:
                 out, err = await asyncio.wait_for(process.communicate(stdin.encode()), 600)
             finally:
@@ -69,15 +72,6 @@ class Cluster:
                         "--rtt", "a-b=4ms,a-c=10ms,b-c=12ms", "--dir", str(self.data), "--port", str(self.port))
         self.endpoints = self.endpoints or [Endpoint(name, entry["http"]) for name, entry in self.servers().items()]
 
-    def begin_upgrade(self) -> None:
-        """From now on, commands and restarted servers are this checkout's."""
-        if self.launcher != TIDELOCK:
-            self.launcher = TIDELOCK
-            self._outdated_pids = {entry["pid"] for entry in self.servers().values()}
-
-    def outdated(self) -> list[str]:
-        return sorted(name for name, entry in self.servers().items() if entry["pid"] in self._outdated_pids)
-
     async def down(self) -> None:
         for endpoint in self.endpoints:
             endpoint.close()
@@ -94,15 +88,26 @@ class Cluster:
             except ProcessLookupError:
                 raise Stuck(f"{name} had stopped by itself") from None
 
+    async def _running(self) -> set[str]:
+        names = {str(entry["pid"]): name for name, entry in self.servers().items()}
+        ps = await asyncio.create_subprocess_exec("ps", "-o", "pid=,stat=", "-p", ",".join(names),
+                                                  stdout=asyncio.subprocess.PIPE)
+        rows = map(str.split, (await ps.communicate())[0].decode().splitlines())
+        return {names[pid] for pid, state in rows if not state.startswith("Z")}
+
     async def await_exit(self, names: list[str]) -> None:
-        pids = ",".join(str(self.servers()[name]["pid"]) for name in names)
         deadline = now() + 60
-        while now() < deadline:
-            ps = await asyncio.create_subprocess_exec("ps", "-o", "stat=", "-p", pids, stdout=asyncio.subprocess.PIPE)
-            if all(state.startswith(b"Z") for state in (await ps.communicate())[0].split()):
-                return
+        while await self._running() & set(names):
+            if now() > deadline:
+                raise Stuck(f"{names} still ran 60 s after being told to stop")
             await asyncio.sleep(0.2)
-        raise Stuck(f"{names} still ran 60 s after being told to stop")
+
+    async def require_intact(self, but: Collection[str] = ()) -> None:
+        """No server has died unasked, which the next `up` would hide, and no engine has broken an invariant."""
+        if dead := set(self.servers()) - await self._running() - set(but):
+            raise Stuck(f"{sorted(dead)} stopped by themselves")
+        if failures := (await self.counts(["engine_failures"])).total():
+            raise Stuck(f"engines have failed {failures} times; see the servers' logs")
 
     def write(self, name: str, text: str) -> str:
         path = self.folder / "connectors" / name

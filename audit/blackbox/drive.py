@@ -8,7 +8,7 @@ from random import Random
 
 from .clients import Client
 from .cluster import ROOT, Cluster, Stuck
-from .faults import Plan, inject_faults
+from .faults import Plan, inject_faults, upgrade
 from .record import Record
 from .streaming import StreamingClient
 from .wire import now
@@ -17,7 +17,7 @@ CALM_S = 10
 DRAIN_S = 60
 
 
-async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None:
+async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int, launcher: str) -> None:
     await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites, case.spread) for case in plan.cases))
     clients = [(case, (StreamingClient if role.streams else Client)(cluster, record, case.name, role, f"c{i}", seed))
                for case in plan.cases for role in case.roles for i in range(role.clients)]
@@ -25,7 +25,8 @@ async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None
     try:
         with _background_load(cluster, seed):
             await asyncio.sleep(CALM_S)
-            cluster.begin_upgrade()
+            if cluster.launcher != launcher:
+                await upgrade(cluster, record, launcher, Random(seed))
             await inject_faults(cluster, record, plan, Random(seed))
             await asyncio.sleep(CALM_S)
         readers = [client for case, client in clients if client.role.method == "take" and case.runs_dry]
@@ -33,6 +34,7 @@ async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None
         if readers:
             await _await_dry(readers)
         await _stop(tasks)
+        await cluster.require_intact()
     finally:
         for task in tasks.values():
             task.cancel()

@@ -4,8 +4,8 @@ from collections import Counter, defaultdict
 
 from .cases import Case
 from .history import History
-from .meanings import is_asked_for
 from .record import Operation, Record
+from .waiting import is_asked_for
 
 STALL_S = 0.1  # Several times what a step takes without a change of leader.
 

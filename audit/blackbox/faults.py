@@ -4,17 +4,19 @@ import asyncio
 import os
 import shutil
 from dataclasses import dataclass
+from itertools import count
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from .cases import Case
 from .cluster import Cluster
+from .neighbours import crowd, hoard
 from .record import Fault, Record
 from .wire import now
 
 KINDS = ["kill", "kill-all", "pause", "cut-server", "cut-site", "mute-server", "deafen-server", "mute-site",
          "deafen-site", "empty-disk", "old-disk", "kill-three", "pause-three", "split-all", "empty-disk-all",
-         "old-disk-all", "terminate", "redeploy", "strand-three"]
+         "old-disk-all", "terminate", "redeploy", "strand-three", "hoard", "crowd"]
 # They show what a fault met. They are no evidence for a promise, and include the background load's.
 COUNTERS = ["early_votes", "recalls", "recalled_shares", "parcels_passed"]
 
@@ -28,13 +30,15 @@ class Plan:
 
 
 async def inject_faults(cluster: Cluster, record: Record, plan: Plan, random: Random) -> None:
-    """Goes on for the plan's time, and at least until each kind has happened once and every server is upgraded."""
+    """Goes on for the plan's time, and at least until each kind has happened once."""
     deadline = now() + plan.seconds
     kinds = plan.kinds
-    while len(record.faults) < len(kinds) or now() < deadline or cluster.outdated():
-        if len(record.faults) % len(kinds) == 0:
+    for index in count():
+        if index >= len(kinds) and now() > deadline:
+            return
+        if index % len(kinds) == 0:
             kinds = random.sample(kinds, len(kinds))
-        kind = kinds[len(record.faults) % len(kinds)]
+        kind = kinds[index % len(kinds)]
         cluster.shunned = victims = await _victims(cluster, plan, kind, random)
         before = await cluster.counts(COUNTERS)
         await asyncio.sleep(random.uniform(1, 2))
@@ -42,24 +46,29 @@ async def inject_faults(cluster: Cluster, record: Record, plan: Plan, random: Ra
         record.faults.append(fault)
         await _suffer(cluster, plan.cases, kind, victims, random)
         fault.lifted = now()
+        await cluster.require_intact()
         await cluster.await_health()
         fault.recovered = now()
         cluster.shunned = []
         counts = (await cluster.counts(COUNTERS) - before).items()
-        met = ", ".join(f"{sum(count for (_, name), count in counts if name == each)} {each}" for each in COUNTERS)
+        met = ", ".join(f"{sum(n for (_, name), n in counts if name == each)} {each}" for each in COUNTERS)
         print(f"  {kind} {','.join(victims)}: {fault.lifted - fault.began:.1f} s, "
               f"healthy {fault.recovered - fault.lifted:.1f} s later; {met}", flush=True)
         # Long enough for leaders to start going home, so that the next fault may meet a handover.
         await asyncio.sleep(random.uniform(0, 3))
 
 
+async def upgrade(cluster: Cluster, record: Record, launcher: str, random: Random) -> None:
+    """Kills every server of the earlier release at once, and starts the new one on their data."""
+    cluster.launcher = launcher
+    await inject_faults(cluster, record, Plan([], ["kill-all"], 0, []), random)
+
+
 async def _victims(cluster: Cluster, plan: Plan, kind: str, random: Random) -> list[str]:
     servers = cluster.servers()
     chosen = random.choice(plan.targets or sorted(servers))
-    if kind == "redeploy":
+    if kind in ("redeploy", "hoard", "crowd"):
         return []
-    if kind == "terminate" and cluster.outdated():
-        return [random.choice(cluster.outdated())]
     if kind == "strand-three":
         return await _leader_and_followers(cluster, plan.cases, random)
     if kind.endswith(("-all", "-three")):
@@ -88,6 +97,10 @@ async def _suffer(cluster: Cluster, cases: list[Case], kind: str, victims: list[
             cluster.signal(victims, SIGCONT)
     elif kind == "redeploy":
         await _move_connectors(cluster, cases, random)
+    elif kind == "hoard":
+        await hoard(cluster)
+    elif kind == "crowd":
+        await crowd(cluster, hold_s, f"crowd-{random.getrandbits(32)}")
     elif kind == "split-all":
         await _hold_apart(cluster, hold_s, ["a", "b,c"], ["b", "c"])
     elif kind == "strand-three":
@@ -100,10 +113,11 @@ async def _suffer(cluster: Cluster, cases: list[Case], kind: str, victims: list[
 
 
 async def _move_connectors(cluster: Cluster, cases: list[Case], random: Random) -> None:
-    """A new placement must keep every item, cell and outcome, so the record is judged as if nothing had changed."""
+    """A change must keep every item, cell and outcome, so the record is judged as if nothing had changed."""
     movable = [case for case in cases if case.sites and (case.is_moved or not case.timed)]
-    await asyncio.gather(*(cluster.deploy(case.name, case.treo, {node: random.choice("abc") for node in case.sites},
-                                          case.spread) for case in movable))
+    await asyncio.gather(*(cluster.deploy(case.name, random.choice(case.rewrites or [case.treo]),
+                                          {node: random.choice("abc") for node in case.sites}, case.spread)
+                           for case in movable))
 
 
 async def _partition(cluster: Cluster, kind: str, victims: list[str], hold_s: float) -> None:
@@ -140,6 +154,7 @@ async def _crash(cluster: Cluster, kind: str, victims: list[str], hold_s: float)
         await cluster.await_health()
     cluster.signal(victims, SIGTERM if kind == "terminate" else SIGKILL)
     await cluster.await_exit(victims)
+    await cluster.require_intact(but=victims)
     await asyncio.sleep(hold_s / 3)
     if "-disk" in kind:
         await asyncio.to_thread(shutil.rmtree, data)

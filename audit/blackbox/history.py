@@ -11,7 +11,7 @@ class History:
     def __init__(self, name: str, operations: list[Operation], faults: list[Fault]) -> None:
         self.name = name
         self.operations = operations
-        self._faults = faults
+        self.faults = faults
         self.findings: list[Finding] = []
         self.steps: dict[str | None, list[Operation]] = defaultdict(list)
         self._predecessors: dict[str | None, dict[str | None, str]] = defaultdict(dict)
@@ -27,10 +27,10 @@ class History:
         return [operation for operation in self.operations if operation.step and operation.port in ports]
 
     def is_well(self, server: str, start: float, end: float) -> bool:
-        return not any(server in fault.victims and fault.overlaps(start, end) for fault in self._faults)
+        return not any(server in fault.victims and fault.overlaps(start, end) for fault in self.faults)
 
     def moment(self, instant: float) -> str:
-        for fault in reversed(self._faults):
+        for fault in reversed(self.faults):
             if fault.began < instant:
                 return f"{instant - fault.began:.1f} s after {fault.kind} {','.join(fault.victims)} began"
         return "before any fault"

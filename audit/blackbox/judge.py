@@ -4,6 +4,7 @@ from .cases import Case
 from .history import History
 from .outcomes import check_outcomes
 from .record import Finding, Operation, Record
+from .waiting import check_withdrawals
 
 
 def judge(record: Record, operations: list[Operation], cases: list[Case]) -> list[Finding]:
@@ -13,6 +14,7 @@ def judge(record: Record, operations: list[Operation], cases: list[Case]) -> lis
         history = History(case.name, [each for each in operations if each.connector == case.name], record.faults)
         for meaning in case.meanings:
             meaning(history)
+        check_withdrawals(history)
         history.check_order()
         if not any(each.is_put and each.step and each.sent > healed for each in history.operations):
             history.report("progress", "no put completed after the last fault")

@@ -5,10 +5,10 @@ from collections.abc import Callable
 from itertools import chain, zip_longest
 
 from .history import History
-from .record import Exchange, Operation
+from .record import Operation
+from .waiting import expiry, is_asked_for
 
 Meaning = Callable[[History], None]
-ARRIVAL_S = 1.0  # A request that was sent this long ago is taken to be waiting.
 
 
 def shapes(*allowed: str) -> Meaning:
@@ -144,27 +144,16 @@ def _heeds(preferred: str, port: str, wrong: str) -> Meaning:
             for waiter in waiters:
                 if is_asked_for(history, waiter, operation) and _outlasts(history, waiter, operation):
                     history.report("never-partial", f"{operation} {wrong} while {waiter} waited, "
+                                                    f"asked through {[each.server for each in waiter.exchanges]}, "
                                                     f"{history.moment(operation.answered)}")
                     break
     return check
 
 
-def is_asked_for(history: History, waiter: Operation, other: Operation) -> bool:
-    """Whether a request for the waiter was open at a server that was well, from long before the other to its answer."""
-    return other.answered < waiter.answered and any(
-        each.sent <= other.sent - ARRIVAL_S and other.answered < min(each.ended, _expiry(each))
-        and history.is_well(each.server, each.sent, other.answered) for each in waiter.exchanges)
-
-
-def _expiry(exchange: Exchange) -> float:
-    """The earliest instant at which the request may time out. Its answer is read some time later."""
-    return float(exchange.sent + exchange.request["timeoutMs"] / 1000)
-
-
 def _outlasts(history: History, waiter: Operation, other: Operation) -> bool:
     if waiter.step:
         return any(each.port == other.port and each.seq > other.seq for each in history.steps[waiter.step])
-    return all(other.answered < _expiry(each) for each in waiter.exchanges)
+    return all(other.answered < expiry(each) for each in waiter.exchanges)
 
 
 def prefers_buffer(high: str, low: str, sink: str, capacity: int) -> Meaning:

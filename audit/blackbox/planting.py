@@ -7,14 +7,21 @@ from random import Random
 from .cases import Case
 from .history import History
 from .judge import judge
-from .meanings import is_asked_for
 from .record import Operation, Record, operations_of
+from .waiting import expiry, is_asked_for
 
 
 def _vanish(take: Operation, _: Operation) -> None:
     for exchange in take.settled:
         exchange.status, exchange.answer = 409, {"outcome": "refused", "reason": "timeout"}
         exchange.request = {**exchange.request, "timeoutMs": 0}
+
+
+def _time_out(take: Operation, _: Operation) -> None:
+    """The take waits in vain for all its time, so its item was lost."""
+    for exchange in take.settled:
+        exchange.status, exchange.answer = 409, {"outcome": "refused", "reason": "timeout"}
+        exchange.ended = max(exchange.ended, expiry(exchange))
 
 
 def _double(take: Operation, other: Operation) -> None:
@@ -35,13 +42,13 @@ def _answer_early(take: Operation, _: Operation) -> None:
 
 ERRORS: list[Callable[[Operation, Operation], None]] = [_vanish, _double, _swap, _answer_early]
 # These may rightly lose or repeat items, or have no reader.
-_FORGIVING = ("variable", "newest", "overflow", "turns", "absent-reader")
+_FORGIVING = ("variable", "newest", "overflow", "turns", "absent-reader", "gone-reader", "leaving-lossy")
 
 
 def _must_flow(history: History, take: Operation) -> bool:
-    """Whether a later take surely waited too. Just after a start none has, and `lossy` may then rightly lose."""
+    """Whether it or a later take surely waited. Just after a start none has, and `lossy` may then rightly lose."""
     put = next(each for each in history.steps[take.step] if each.is_put)
-    return any(is_asked_for(history, later, put) for later in history.at(take.port) if later.seq > take.seq)
+    return any(is_asked_for(history, later, put) for later in history.at(take.port) if later.seq >= take.seq)
 
 
 def plant_errors(record: Record, cases: list[Case], random: Random) -> Iterator[tuple[str, bool]]:
@@ -54,8 +61,9 @@ def plant_errors(record: Record, cases: list[Case], random: Random) -> Iterator[
         copy = Record([replace(each) for each in exchanges], record.faults)
         history = History(case.name, operations_of(copy), copy.faults)
         takes = [each for each in history.operations if each.step and not each.is_put]
-        take = takes[random.randrange(1, len(takes) // 4)]
+        take = takes[random.randrange(1, max(2, len(takes) // 4))]
         if error is _vanish and case.name.startswith("lossy"):
+            error = _time_out
             take = next(each for each in takes if each.seq >= take.seq and _must_flow(history, each))
         # Far apart, since neighbours whose puts overlapped may rightly change places.
         error(take, takes[-1])

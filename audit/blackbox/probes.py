@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from . import probes_cli, probes_http, probes_order
+from . import probes_cli, probes_http, probes_order, probes_waiting
 from .cluster import Cluster, Stuck
 from .probing import Probe
 from .record import Finding
@@ -19,6 +19,7 @@ async def run_probes(cluster: Cluster) -> list[Finding]:
         return probe
 
     probes = await asyncio.gather(*map(run, probes_http.PROBES + probes_cli.PROBES + probes_order.PROBES))
-    probes.append(await run(probes_http.many_kept))  # Alone, since it would upset the timing of the others.
+    for script in probes_http.many_kept, probes_waiting.ends_of_waiting:  # Alone, since they would upset the others.
+        probes.append(await run(script))
     print(f"  {len(probes)} probes, {sum(probe.expectations for probe in probes)} expectations", flush=True)
     return [finding for probe in probes for finding in probe.findings]

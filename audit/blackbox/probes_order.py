@@ -17,15 +17,10 @@ async def _stagger(p: Probe, calls: Iterable[Coroutine[Any, Any, Reply]]) -> lis
     tasks = []
     for call in calls:
         tasks.append(asyncio.create_task(call))
-        while not tasks[-1].done() and await _waiting(p) < sum(not task.done() for task in tasks):
+        while not tasks[-1].done() and await p.waiting() < sum(not task.done() for task in tasks):
             await asyncio.sleep(0.05)
         await asyncio.sleep(0.5)
     return tasks
-
-
-async def _waiting(p: Probe) -> int:
-    ports = (await p.server.call("inspect", {"connector": p.name})).fields["ports"]
-    return sum(client["waiting"] for port in ports for client in port["clients"])
 
 
 async def oldest_writer(p: Probe) -> None:

@@ -28,6 +28,13 @@ class Probe:
     def server(self) -> Endpoint:
         return next(self._endpoints)
 
+    def avoid(self, endpoint: Endpoint) -> None:
+        self._endpoints = cycle([each for each in self.cluster.endpoints if each is not endpoint])
+
+    async def waiting(self) -> int:
+        ports = (await self.server.call("inspect", {"connector": self.name})).fields["ports"]
+        return sum(client["waiting"] for port in ports for client in port["clients"])
+
     def expect(self, claim: str, actual: object, expected: object = True) -> None:
         self.expectations += 1
         if actual != expected:

@@ -34,6 +34,11 @@ class Fault:
     recovered: float
     machine_load: float
 
+    @property
+    def is_blackout(self) -> bool:
+        """Whether a shard may be left without two healthy copies."""
+        return self.kind.endswith(("-all", "-three"))
+
     def overlaps(self, start: float, end: float) -> bool:
         return start < self.recovered and self.began < end
 

@@ -8,7 +8,6 @@ from .cluster import Stuck
 from .record import NO_ANSWER, Exchange
 from .wire import now
 
-TIMEOUT_MS = 25_000  # Outlasts every fault, so that no outcome is left unknown.
 ANY_SERVER = "gRPC"  # No fault names it, so a request is never excused for being at a failing server.
 
 
@@ -23,14 +22,14 @@ class StreamingClient(Client):
             await super().run()
 
     async def _ask(self, seq: int, hang_up: bool = False, altered: bool = False) -> None:
-        request: dict[str, Any] = {**self._identity, "seq": seq, "timeoutMs": TIMEOUT_MS}
+        request: dict[str, Any] = {**self._identity, "seq": seq, "timeoutMs": self.role.timeout_ms}
         exchange = Exchange(self.role.method, request, ANY_SERVER, now(), float("inf"), NO_ANSWER, {})
         self._record.exchanges.append(exchange)
         if self.role.method == "put":
             request["value"] = self._values[seq]
-            outcome = await self._session.put(request["value"], TIMEOUT_MS / 1000)
+            outcome = await self._session.put(request["value"], self.role.timeout_ms / 1000)
         else:
-            outcome = await self._session.take(TIMEOUT_MS / 1000)
+            outcome = await self._session.take(self.role.timeout_ms / 1000)
         exchange.ended = now()
         kind = type(outcome).__name__.lower()
         if kind == "unknown" or outcome.seq != seq:

@@ -1,45 +1,48 @@
 """How long clients waited. This depends on the machine, so it is reported apart from the other promises."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 from .cases import Case
 from .clients import GRACE_S
+from .history import History
 from .record import Fault, Finding, Operation, Record
+from .waiting import FAILOVER_S, is_saved
 
-LIMIT_S = 2.0
 
-
-def _waits(case: Case, operations: list[Operation], faults: list[Fault]) -> Iterator[tuple[Operation, float]]:
-    """A put must wait while the reader's oldest take is stuck at a failing server. The rest is timed."""
-    takes = [each for each in operations if each.port == case.waiting_port]
+def _waits(case: Case, history: History) -> Iterator[tuple[Operation, float]]:
+    """A put must wait while later takes queue behind one that is stuck unsaved at a failing server. All else counts."""
+    takes = [each for each in history.operations if each.port == case.waiting_port]
     seq_in = {take.step: take.seq for take in takes if take.step}
     spans = [(take, max(exchange.sent, fault.began), min(exchange.ended, fault.lifted))
-             for take in takes for exchange in take.exchanges for fault in faults if exchange.server in fault.victims]
-    moves = [fault for fault in faults if fault.kind == "redeploy" and case.is_moved]
+             for take, successor in pairwise(takes) for exchange in take.exchanges for fault in history.faults
+             if exchange.server in fault.victims and fault.overlaps(exchange.sent, exchange.ended)
+             and successor.sent < exchange.ended and not is_saved(history, exchange, fault.began)]
+    moves = [fault for fault in history.faults if fault.kind == "redeploy" and case.is_moved]
     next_served = float("inf")  # The take that gets this put's item or, if that is lost, the next one that flows.
-    for put in reversed([each for each in operations if each.is_put]):
+    for put in reversed([each for each in history.operations if each.is_put]):
         next_served = seq_in.get(put.step or "", next_served)
         stuck = [(since, min(until, put.answered)) for take, since, until in spans
                  if max(since, put.sent) < min(until, put.answered)
                  and (take.seq == next_served if take.step else take.seq < next_served)]
         if not any(move.overlaps(put.sent, put.answered) for move in moves):
-            yield put, _longest_gap(put.sent, put.answered, stuck)
+            yield put, _time_outside(put.sent, put.answered, stuck)
 
 
-def _longest_gap(start: float, end: float, spans: list[tuple[float, float]]) -> float:
-    longest_s = 0.0
+def _time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:
+    total_s = 0.0
     for since, until in sorted(spans):
-        longest_s = max(longest_s, since - start)
+        total_s += max(0, since - start)
         start = max(start, until)
-    return max(longest_s, end - start)
+    return total_s + end - start
 
 
 def longest_waits(record: Record, operations: list[Operation],
                   cases: list[Case]) -> Iterator[tuple[Fault, float, Operation]]:
     """For each fault with a surviving side, the slowest always-enabled put from its start to the next fault's."""
-    wait_s = {put: seconds for case in cases if case.timed for put, seconds in
-              _waits(case, [each for each in operations if each.connector == case.name], record.faults)}
-    blackouts = [fault for fault in record.faults if fault.kind.endswith(("-all", "-three"))]
+    wait_s = {put: seconds for case in cases if case.timed for put, seconds in _waits(
+        case, History(case.name, [each for each in operations if each.connector == case.name], record.faults))}
+    blackouts = [fault for fault in record.faults if fault.is_blackout]
     for fault, end in zip(record.faults, [each.began for each in record.faults[1:]] + [float("inf")]):
         during = [put for put in wait_s if fault.began < put.answered and put.sent < end
                   and not any(blackout.overlaps(put.sent, put.answered) for blackout in blackouts)
@@ -52,7 +55,7 @@ def longest_waits(record: Record, operations: list[Operation],
 
 def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:
     for fault, wait_s, put in longest_waits(record, operations, cases):
-        if wait_s > LIMIT_S:
+        if wait_s > FAILOVER_S:
             yield Finding("failover-time", f"{put} waited {wait_s:.2f} s, from {put.sent - fault.began:.1f} s after "
                                            f"{fault.kind} of {fault.victims}, at load {fault.machine_load:.0f}")
     for exchange in record.exchanges:

@@ -58,6 +58,11 @@ class MeaningsTest(unittest.TestCase):
                 with self.subTest(script):
                     self.assertTrue(broken_rules(connector, record_of(connector, script)) - {"progress"})
 
+    def test_an_item_that_reaches_another_tenant_is_caught(self) -> None:
+        self.assertEqual(broken_rules("tenants", record_of("tenants", "pIn>1; qIn>2; pOut<1; qOut<2")), set())
+        self.assertEqual(broken_rules("tenants", record_of("tenants", "pIn>1; qIn>2; pOut<2; qOut<1")),
+                         {"exactly-once"})
+
     def test_overlapping_operations_may_take_effect_in_either_order(self) -> None:
         record = record_of("gather-cut", "out<1; in>1")
         record.exchanges[0].ended = 3
@@ -72,13 +77,13 @@ class MeaningsTest(unittest.TestCase):
         take.sent = -0.5
         self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})
 
-    def test_a_later_take_forbids_a_loss_unless_its_own_server_is_failing(self) -> None:
+    def test_a_later_take_forbids_a_loss_unless_it_too_was_sent_to_a_failing_server(self) -> None:
         record = record_of("lossy-cut", "in>1")
         for seq, server in (1, "s2"), (2, "s3"):
-            request = {"port": "lossy-cut/out", "client": "c", "seq": seq, "timeoutMs": 3000}
+            request = {"port": "lossy-cut/out", "client": "c", "seq": seq, "timeoutMs": 6000}
             refusal = {"outcome": "refused", "reason": "timeout"}
-            record.exchanges.append(Exchange("take", request, server, -0.5, 5, 409, refusal))
-        record.faults.append(Fault("pause", ["s2"], -1, 0, 0.5, 0))
+            record.exchanges.append(Exchange("take", request, server, -2.5, 5, 409, refusal))
+        record.faults.append(Fault("pause", ["s2"], -3, 0, 0.5, 0))
         self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})
         record.faults[0].victims.append("s3")
         self.assertEqual(broken_rules("lossy-cut", record), set())

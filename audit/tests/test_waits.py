@@ -1,4 +1,4 @@
-"""A put at a `lossy` may wait behind a take that is stuck at a failing server, and for nothing else."""
+"""A put at a `lossy` may wait behind a take that is stuck, unsaved, at a failing server, and for nothing else."""
 
 import unittest
 
@@ -10,16 +10,16 @@ from .test_meanings import record_of
 
 
 def is_late(stuck_seq: int, stuck_until: float, lifted: float, second_step: str = "in>2 out<2",
-            began: float = 1.2) -> bool:
+            began: float = 1.2, sent: float = 1) -> bool:
     """The second put waits from 2 s to 6 s, while one take is open at a failing server."""
-    record = record_of("lossy-busy-http-aaa", f"in>1 out<1; {second_step}; in>3 out<3")
+    record = record_of("lossy-busy-http-aaa", f"in>1 out<1; {second_step}; in>3 out<3; in>4 out<4")
     record.faults.append(Fault("pause", ["s2"], began, lifted, 7, 0))
     for exchange in record.exchanges:
         exchange.request["timeoutMs"] = 6000
         if exchange.method == "put" and exchange.request["seq"] == 2:
             exchange.ended = 6
         if exchange.method == "take" and exchange.request["seq"] == stuck_seq:
-            exchange.server, exchange.sent, exchange.ended = "s2", 1, stuck_until
+            exchange.server, exchange.sent, exchange.ended = "s2", sent, stuck_until
     return any(check_waits(record, operations_of(record), SUITES["presences"].cases))
 
 
@@ -36,8 +36,14 @@ class WaitsTest(unittest.TestCase):
         self.assertTrue(is_late(stuck_seq=2, stuck_until=3, lifted=5))
 
     def test_it_is_timed_until_the_take_gets_stuck(self) -> None:
-        self.assertFalse(is_late(stuck_seq=2, stuck_until=6, lifted=6, began=3))
-        self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=6, began=5))
+        self.assertFalse(is_late(stuck_seq=2, stuck_until=6, lifted=6, began=3, sent=3))
+        self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=6, began=5, sent=5))
+
+    def test_the_times_before_and_after_add_up(self) -> None:
+        self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=4.2, began=3.8, sent=3.8))
+
+    def test_a_saved_take_is_no_excuse(self) -> None:
+        self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=5, sent=0))
 
     def test_no_other_take_is_an_excuse(self) -> None:
         self.assertTrue(is_late(stuck_seq=1, stuck_until=6, lifted=5))

@@ -1,0 +1,57 @@
+"""What the record proves about when a request counted as waiting, and when it had ceased to."""
+
+from .history import History
+from .record import Exchange, Operation
+
+COMMIT_S = 1.0  # Dozens of commits, and more than a handover takes.
+FAILOVER_S = 2.0
+
+
+def _heard_by(history: History, server: str, instant: float) -> float:
+    """By when the cluster has surely saved what a server was told at that instant. Infinite if it may never."""
+    until = instant + COMMIT_S
+    for fault in history.faults:
+        if not fault.overlaps(instant, until):
+            continue
+        if server in fault.victims:
+            return float("inf")
+        mended = fault.recovered + COMMIT_S
+        stops_parts = fault.is_blackout or fault.kind == "redeploy"
+        until = mended if stops_parts else min(mended, max(instant, fault.began) + FAILOVER_S + COMMIT_S)
+    return until
+
+
+def expiry(exchange: Exchange) -> float:
+    """The earliest instant at which the request may time out. Its answer is read some time later."""
+    return float(exchange.sent + exchange.request["timeoutMs"] / 1000)
+
+
+def is_saved(history: History, exchange: Exchange, instant: float) -> bool:
+    return _heard_by(history, exchange.server, exchange.sent) <= min(instant, exchange.ended)
+
+
+def is_asked_for(history: History, waiter: Operation, other: Operation) -> bool:
+    """Whether the waiter was saved before the other was sent, and neither timed out nor hung up before its answer.
+
+    No fault matters once it is saved, nor does a connection that the server's side has broken.
+    """
+    return other.sent < waiter.answered and any(
+        other.answered < min(_end(later) for later in waiter.exchanges if later.sent >= each.sent)
+        and is_saved(history, each, other.sent) for each in waiter.exchanges)
+
+
+def _end(exchange: Exchange) -> float:
+    return min(expiry(exchange), exchange.ended) if exchange.hung_up else expiry(exchange)
+
+
+def check_withdrawals(history: History) -> None:
+    """No step uses a request whose client had long since closed each of its connections, at servers that were well."""
+    for operations in history.steps.values():
+        earliest = max(each.sent for each in operations)
+        latest = min(each.answered for each in operations)
+        for operation in operations:
+            asked = [each for each in operation.exchanges if each.sent < latest]
+            if asked and all(each.hung_up and history.is_well(each.server, each.sent, each.ended)
+                             and _heard_by(history, each.server, each.ended) < earliest for each in asked):
+                history.report("withdrawal", f"{operation} fired {earliest - asked[-1].ended:.1f} s after its client "
+                                             f"hung up at {asked[-1].server}, {history.moment(earliest)}")
