@@ -47,6 +47,11 @@ public final class TestCluster implements AutoCloseable {
     /** An answer over HTTP. */
     public record Reply(int status, JsonNode body) {}
 
+    /** Work on a cluster's folder before its first start. */
+    public interface Preparation {
+        void fill(Path directory) throws IOException, InterruptedException;
+    }
+
     private TestCluster(Layout layout) throws IOException {
         cluster = new TemporaryCluster(layout);
     }
@@ -61,8 +66,14 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public static TestCluster start(Layout layout) throws IOException, InterruptedException {
+        return start(layout, _ -> {});
+    }
+
+    /** Starts on whatever {@code preparation} has left in the cluster's folder. */
+    public static TestCluster start(Layout layout, Preparation preparation) throws IOException, InterruptedException {
         TestCluster started = new TestCluster(layout);
         try {
+            preparation.fill(started.directory());
             started.restart();
             return started;
         } catch (IOException | InterruptedException | RuntimeException e) {
