@@ -1,6 +1,5 @@
 package dev.tidelock.engine;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
@@ -18,9 +17,8 @@ final class Wire {
                 .build();
     }
 
-    /** The bytes are copied, or an item in a buffer would keep its whole frame alive. */
     static Value value(Messages.Item item) {
-        return new Value(UnsafeByteOperations.unsafeWrap(item.getData().toByteArray()), item.getOpaque());
+        return Value.copyOf(item.getData(), item.getOpaque());
     }
 
     static List<Messages.Need> needs(Messages.Share share) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable item: JSON text exactly as it was sent, or opaque bytes. */
@@ -13,6 +14,11 @@ public final class Value {
 
     /** This object, its {@link ByteString} and the header of its array. */
     private static final int OVERHEAD_BYTES = 64;
+
+    /** The collector gives a large array whole regions of the heap, which can double its cost. */
+    private static final int LARGE_BYTES = 256 << 10;
+
+    private static final int PIECE_BYTES = 120 << 10;
 
     private final ByteString bytes;
     private final boolean opaque;
@@ -28,6 +34,16 @@ public final class Value {
         this.bytes = bytes;
         this.opaque = opaque;
         this.size = bytes.size();
+    }
+
+    /** For bytes that lie in a record or a frame, which one item in a buffer would otherwise keep alive. */
+    public static Value copyOf(ByteString bytes, boolean opaque) {
+        return new Value(bytes.size() < LARGE_BYTES ? copy(bytes) : inPieces(bytes), opaque);
+    }
+
+    /** For bytes with an array of their own. It is copied only if the value would take far more than {@link #heapBytes}. */
+    public static Value toKeep(ByteString bytes, boolean opaque) {
+        return new Value(bytes.size() < LARGE_BYTES ? bytes : inPieces(bytes), opaque);
     }
 
     /** Wraps text that the caller knows to be valid JSON. */
@@ -95,5 +111,17 @@ public final class Value {
     @Override
     public String toString() {
         return opaque ? "\"<" + size() + " opaque bytes>\"" : bytes.toStringUtf8();
+    }
+
+    private static ByteString inPieces(ByteString bytes) {
+        ByteString pieces = ByteString.EMPTY;
+        for (int from = 0; from < bytes.size(); from += PIECE_BYTES) {
+            pieces = pieces.concat(copy(bytes.substring(from, Math.min(bytes.size(), from + PIECE_BYTES))));
+        }
+        return pieces;
+    }
+
+    private static ByteString copy(ByteString bytes) {
+        return UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
     }
 }

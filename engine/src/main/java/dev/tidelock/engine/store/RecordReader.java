@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
@@ -20,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Decodes what {@link RecordWriter} wrote. */
 public final class RecordReader {
     private static final int AS_WRITTEN = -1;
-
-    /** The collector gives a large array whole regions of the heap, which can double its cost. */
-    private static final int PIECE_BYTES = 120 << 10;
 
     private final CodedInputStream in;
     private final int end;
@@ -139,20 +135,12 @@ public final class RecordReader {
             earlier.markShared();
             return earlier;
         }
-        Value value = replace.apply(new Value(valueBytes(), form == Format.NEW_OPAQUE));
+        in.enableAliasing(true);
+        ByteString bytes = in.readBytes();
+        in.enableAliasing(false);
+        Value value = replace.apply(Value.copyOf(bytes, form == Format.NEW_OPAQUE));
         values.add(value);
         return value;
-    }
-
-    /** The bytes are copied, or one item in a buffer would keep its whole record alive. */
-    private ByteString valueBytes() throws IOException {
-        int left = in.readRawVarint32();
-        ByteString bytes = ByteString.EMPTY;
-        do {
-            bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(in.readRawBytes(Math.min(left, PIECE_BYTES))));
-            left -= PIECE_BYTES;
-        } while (left > 0);
-        return bytes;
     }
 
     private RoundId round() throws IOException {

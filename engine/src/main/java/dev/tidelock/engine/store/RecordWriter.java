@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes effects as records, one record after another. */
 public final class RecordWriter {
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    private final CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    /** The buffer of a larger record is not kept for the next. */
+    private static final int USUAL_BYTES = 8 << 20;
+
+    private ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     private IdentityHashMap<Value, Integer> values = new IdentityHashMap<>();
     private int valuesWritten;
     private boolean series;
@@ -70,6 +73,10 @@ public final class RecordWriter {
             record[0] = (byte) CodedOutputStream.encodeZigZag32(version);
         }
         bytes.reset();
+        if (record.length > USUAL_BYTES) {
+            bytes = new ByteArrayOutputStream();
+            out = CodedOutputStream.newInstance(bytes);
+        }
         if (!series && !values.isEmpty()) {
             valuesWritten = 0;
             values = new IdentityHashMap<>(values.size());

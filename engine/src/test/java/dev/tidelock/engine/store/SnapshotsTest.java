@@ -49,13 +49,14 @@ class SnapshotsTest {
 
     @Test
     void valuesAroundTheSizeOfAPieceAreReadWhole() {
-        IntStream.of(0, (120 << 10) - 1, 120 << 10, (120 << 10) + 1, 2 << 20).forEach(size -> {
-            RecordWriter record = new RecordWriter();
-            record.write(new Effect.Append(BUFFER, noise(size)));
-            Value[] read = new Value[1];
-            RecordReader.read(record.finish(), effect -> read[0] = ((Effect.Append) effect).value());
-            assertThat(read[0]).isEqualTo(noise(size)).hasSameHashCodeAs(noise(size));
-        });
+        IntStream.of(0, (256 << 10) - 1, 256 << 10, 360 << 10, (360 << 10) + 1, 2 << 20)
+                .forEach(size -> {
+                    RecordWriter record = new RecordWriter();
+                    record.write(new Effect.Append(BUFFER, noise(size)));
+                    Value[] read = new Value[1];
+                    RecordReader.read(record.finish(), effect -> read[0] = ((Effect.Append) effect).value());
+                    assertThat(read[0]).isEqualTo(noise(size)).hasSameHashCodeAs(noise(size));
+                });
     }
 
     private static Items items(Store store) {
