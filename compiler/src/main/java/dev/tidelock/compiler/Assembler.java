@@ -45,7 +45,7 @@ final class Assembler {
     private final Map<AtomPlaces.Wire, Integer> farEnds = new HashMap<>();
     private final SortedMap<Integer, SortedMap<Integer, Draft>> drafts = new TreeMap<>();
     private final List<Buffer> buffers = new ArrayList<>();
-    private final Map<String, Integer> nameCounts = new HashMap<>();
+    private final StateNames names;
     private final Map<String, Integer> portShards = new LinkedHashMap<>();
     private final BitSet regionsWithExpressions = new BitSet();
     private final BitSet regionsWithStoredItems = new BitSet();
@@ -55,6 +55,7 @@ final class Assembler {
         this.chains = chains;
         this.shards = shards;
         this.nodeShards = nodeShards;
+        names = new StateNames(wiring);
         localNodes = new int[nodeShards.length];
         Arrays.fill(localNodes, NONE);
         wireCounts = new int[wiring.regionCount];
@@ -99,10 +100,9 @@ final class Assembler {
         Draft draft = draft(wiring.region(channel), shard);
         List<Integer> cells = new ArrayList<>();
         if (channel.primitive() instanceof Primitive.Rules rules) {
-            String owner = firstName(channel.inputs()) + "->" + firstName(channel.outputs());
             for (Primitive.Cell cell : rules.cells()) {
                 cells.add(draft.ends.size());
-                String name = unique(owner + ":$" + cell.name());
+                String name = names.cell(channel, cell);
                 draft.ends.add(new End(End.Kind.CELL, name, End.NO_NODE, false, cell.initial()));
                 regionsWithStoredItems.set(draft.region);
             }
@@ -128,7 +128,7 @@ final class Assembler {
             writerShard = wiring.needsReasons(chain.from()) ? writerShard : readerShard;
             readerShard = writerShard;
         }
-        String name = unique(wiring.name(chain.from()) + "->" + wiring.name(chain.to()));
+        String name = names.buffer(chain.from(), chain.to());
         buffers.add(new Buffer(name, chain.capacity(), chain.initial(), writerShard, readerShard));
         addEnd(End.Kind.PUSH, name, chain.from(), writerShard);
         addEnd(End.Kind.POP, name, chain.to(), readerShard);
@@ -171,7 +171,7 @@ final class Assembler {
             String place = Collections.min(
                     sender.nodes,
                     Comparator.comparing((String each) -> !Wiring.isMain(each)).thenComparing(each -> each));
-            String name = unique(place + "->" + Connector.DEAD_LETTER);
+            String name = names.deadLetters(place);
             buffers.add(new Buffer(name, DEAD_LETTER_CAPACITY, List.of(), sender.shard, shard));
             sender.addEnd(End.Kind.PUSH, name, End.NO_NODE);
             office.addEnd(End.Kind.POP, name, node);
@@ -231,16 +231,6 @@ final class Assembler {
             case Guard.Equal equal -> Stream.of(equal.left(), equal.right());
             case Guard.Not not -> not.guards().stream().flatMap(Assembler::terms);
         };
-    }
-
-    private String firstName(List<Integer> nodes) {
-        return nodes.isEmpty() ? "" : wiring.name(nodes.getFirst());
-    }
-
-    // No node's name has a '~', so a numbered name never meets another.
-    private String unique(String name) {
-        int count = nameCounts.merge(name, 1, Integer::sum);
-        return count == 1 ? name : name + "~" + count;
     }
 
     private Draft draft(int region, int shard) {

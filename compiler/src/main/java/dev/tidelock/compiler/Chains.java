@@ -1,5 +1,7 @@
 package dev.tidelock.compiler;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Primitive;
@@ -10,9 +12,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,23 +34,26 @@ final class Chains {
      */
     record Chain(int from, int to, int capacity, List<Value> initial, List<Integer> inner) {}
 
-    private record Link(int fifo, List<Integer> nodes) {}
+    /** The way from the fifo {@code before}, through {@code nodes}, to the next {@code fifo}. */
+    private record Link(int before, int fifo, List<Integer> nodes) {}
 
     private final Wiring wiring;
-    private final int[] pins;
     private final List<Chain> chains = new ArrayList<>();
     private final BitSet innerNodes = new BitSet();
 
     Chains(Wiring wiring, int[] pins) {
+        this(wiring, link -> keepsPins(wiring, link, pins));
+    }
+
+    private Chains(Wiring wiring, Predicate<Link> fusible) {
         this.wiring = wiring;
-        this.pins = pins;
         int[] fifos = IntStream.range(0, wiring.connector.channels().size())
                 .filter(channel -> Wiring.isFifo(wiring.channel(channel)))
                 .toArray();
         Map<Integer, Link> links = new HashMap<>();
         BitSet followers = new BitSet();
         for (int fifo : fifos) {
-            linkAfter(wiring.channel(fifo)).ifPresent(link -> {
+            linkAfter(fifo).filter(fusible).ifPresent(link -> {
                 links.put(fifo, link);
                 followers.set(link.fifo());
             });
@@ -55,8 +64,43 @@ final class Chains {
         Arrays.stream(fifos).forEach(fifo -> fuse(fifo, links, done));
     }
 
+    /** The chains of a plan that was made earlier, given the nodes at which its buffers begin. */
+    static Chains beginningAt(Wiring wiring, IntPredicate beginsBuffer) {
+        return new Chains(wiring, link -> !beginsBuffer.test(link.nodes().getLast()));
+    }
+
     List<Chain> all() {
         return chains;
+    }
+
+    /**
+     * The chains that only placement or the largest capacity keeps apart, each list from its writer to its reader. Every
+     * placement has the same lines, in the same order, closed rings aside.
+     */
+    List<List<Chain>> lines() {
+        Map<Integer, Chain> byFirstNode = new HashMap<>();
+        chains.forEach(chain -> byFirstNode.put(chain.from(), chain));
+        IdentityHashMap<Chain, Chain> next = new IdentityHashMap<>();
+        Set<Chain> followers = Sets.newIdentityHashSet();
+        for (Chain chain : chains) {
+            List<Integer> way = wayToFifo(chain.to());
+            if (!way.isEmpty()) {
+                next.put(chain, byFirstNode.get(way.getLast()));
+                followers.add(next.get(chain));
+            }
+        }
+        List<List<Chain>> lines = new ArrayList<>();
+        Set<Chain> done = Sets.newIdentityHashSet();
+        for (Chain first : Iterables.concat(Iterables.filter(chains, chain -> !followers.contains(chain)), chains)) {
+            List<Chain> line = new ArrayList<>(1);
+            for (Chain chain = first; chain != null && done.add(chain); chain = next.get(chain)) {
+                line.add(chain);
+            }
+            if (!line.isEmpty()) {
+                lines.add(line);
+            }
+        }
+        return lines;
     }
 
     boolean isInner(int node) {
@@ -68,25 +112,33 @@ final class Chains {
         return !wiring.needsReasons(chain.from()) && !wiring.needsReasons(chain.to());
     }
 
-    private Optional<Link> linkAfter(Channel fifo) {
+    private static boolean keepsPins(Wiring wiring, Link link, int[] pins) {
+        int before = pins[wiring.channel(link.before()).inputs().getFirst()];
+        int after = pins[wiring.channel(link.fifo()).outputs().getFirst()];
+        return link.nodes().stream()
+                .allMatch(inner -> pins[inner] == Planner.NOWHERE || (pins[inner] == before && pins[inner] == after));
+    }
+
+    private Optional<Link> linkAfter(int fifo) {
+        List<Integer> way = wayToFifo(wiring.channel(fifo).outputs().getFirst());
+        return way.isEmpty() ? Optional.empty() : Optional.of(new Link(fifo, wiring.soleReader(way.getLast()), way));
+    }
+
+    /** The plain nodes, joined by syncs, that lead from this one to a fifo. Empty if anything else comes first. */
+    private List<Integer> wayToFifo(int start) {
         List<Integer> nodes = new ArrayList<>();
-        for (int node = fifo.outputs().getFirst(); wiring.isPlain(node); ) {
+        for (int node = start; wiring.isPlain(node); ) {
             nodes.add(node);
             Channel reader = wiring.channel(wiring.soleReader(node));
             if (Wiring.isFifo(reader)) {
-                int before = pins[fifo.inputs().getFirst()];
-                int after = pins[reader.outputs().getFirst()];
-                boolean keepsPins = nodes.stream()
-                        .allMatch(inner ->
-                                pins[inner] == Planner.NOWHERE || (pins[inner] == before && pins[inner] == after));
-                return keepsPins ? Optional.of(new Link(wiring.soleReader(node), nodes)) : Optional.empty();
+                return nodes;
             }
             if (!(reader.primitive() instanceof Primitive.Sync)) {
                 break;
             }
             node = reader.outputs().getFirst();
         }
-        return Optional.empty();
+        return List.of();
     }
 
     private void fuse(int first, Map<Integer, Link> links, BitSet done) {

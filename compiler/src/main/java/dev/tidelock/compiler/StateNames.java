@@ -1,0 +1,49 @@
+package dev.tidelock.compiler;
+
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Primitive;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Names the buffers and cells of one plan after their nodes. Stored plans are read by these names, so they must not
+ * change between releases.
+ */
+final class StateNames {
+    // No node's name has a '>' or a '~', so a name can be taken apart, and a numbered one never meets another.
+    private static final String ARROW = "->";
+
+    private final Wiring wiring;
+    private final Map<String, Integer> counts = new HashMap<>();
+
+    StateNames(Wiring wiring) {
+        this.wiring = wiring;
+    }
+
+    String buffer(int from, int to) {
+        return unique(wiring.name(from) + ARROW + wiring.name(to));
+    }
+
+    String cell(Channel channel, Primitive.Cell cell) {
+        return unique(firstName(channel.inputs()) + ARROW + firstName(channel.outputs()) + ":$" + cell.name());
+    }
+
+    String deadLetters(String place) {
+        return unique(place + ARROW + Connector.DEAD_LETTER);
+    }
+
+    static String firstNode(String buffer) {
+        return buffer.substring(0, buffer.indexOf(ARROW));
+    }
+
+    private String firstName(List<Integer> nodes) {
+        return nodes.isEmpty() ? "" : wiring.name(nodes.getFirst());
+    }
+
+    private String unique(String name) {
+        int count = counts.merge(name, 1, Integer::sum);
+        return count == 1 ? name : name + "~" + count;
+    }
+}
