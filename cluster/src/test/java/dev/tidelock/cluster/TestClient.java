@@ -51,6 +51,17 @@ final class TestClient {
         return perform(session -> session.take(number, Session.NO_TIMEOUT));
     }
 
+    /** Sends a take to the port's leader, and leaves its session open. */
+    void leaveTakeWaiting(long number) {
+        Status.ShardStatus shard = cluster.shardOf(connector, port);
+        Leadership leader =
+                requireNonNull(cluster.member(requireNonNull(shard.leader())).leadership(shard.id()));
+        leader.submit(
+                0,
+                engine -> engine.open(connector, port, "tester", false, new Listener())
+                        .take(number, Session.NO_TIMEOUT));
+    }
+
     void done() {
         perform(session -> session.done(seq));
     }

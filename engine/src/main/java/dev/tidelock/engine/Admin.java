@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -11,26 +12,38 @@ import java.util.function.Consumer;
  * Deploys to a shard and looks inside it. Each change may be repeated, and calls back once it is saved.
  *
  * <p>A connector is changed or removed in stages: {@link #freeze} every part, wait until all are {@link
- * PartReport#drained}, {@link #export} each, {@link #install} the new parts with those holdings, and {@link #remove}
- * the old. An undeployed connector stays frozen, since its clients' outcomes and {@code done} marks must outlive it.
+ * PartReport#drained}, {@link #count} what each holds, {@link #export} that and {@link #install} it with the new
+ * parts, and {@link #remove} the old. An undeployed connector is {@linkplain #retire retired} instead.
  */
 public interface Admin {
-    /**
-     * Starts a part, unless that deployment is here already.
-     *
-     * @param holdings from the deployment before: give each to the part that has the port, the cell or the buffer's
-     *     reading end of that name. A port's holding that matches no end is kept, and exported again.
-     */
-    void install(Part part, List<Holding> holdings, Runnable saved);
+    /** Takes the next instalment of a part, unless that deployment has started here already. */
+    void install(Delivery delivery, Consumer<Delivery.Receipt> saved);
+
+    /** Starts a part in one delivery. */
+    default void install(Part part, List<ByteString> pieces, Runnable saved) {
+        install(new Delivery(part.deployment(), 0, 0, part, pieces, true), _ -> saved.run());
+    }
 
     /** Stops the part from firing and ends its sessions, or lets it run again. Rounds in flight still finish. */
     void freeze(long deployment, boolean frozen, Runnable saved);
 
-    /** Gives a drained part's contents, or nothing if the deployment is not here. */
-    void export(long deployment, Consumer<List<Holding>> saved);
+    /** Says how much each end of a part holds, or nothing if the deployment is not here. */
+    void count(long deployment, Consumer<List<Holding>> saved);
+
+    Space space(long deployment);
+
+    /**
+     * Gives those contents of a drained part that go to one new part. The moves to one end arrive in their order.
+     *
+     * @return false, and gives nothing, if the part does not have them
+     */
+    boolean export(long deployment, List<Move> moves, Consumer<Shipment> saved);
 
     /** Drops the buffered items and kept values of a frozen part, and keeps only its clients' marks. */
     void discard(long deployment, Runnable saved);
+
+    /** Lets go of a drained part that will not run again, apart from its clients' outcomes and marks. No request waits on. */
+    void retire(long deployment, Runnable saved);
 
     void remove(long deployment, Runnable saved);
 

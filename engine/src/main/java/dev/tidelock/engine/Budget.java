@@ -1,9 +1,11 @@
 package dev.tidelock.engine;
 
+import com.google.common.math.LongMath;
 import dev.tidelock.engine.store.Sharing;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that one shard's buffers and clients may take, and who waits when it runs short.
@@ -20,6 +22,9 @@ final class Budget {
 
     /** A connector whose holdings take more than so many notches feels the shortage that much sooner. */
     private static final int NOTCHES_OF_A_HOARDER = 4;
+
+    /** A change of placement may gather the items of several full shards on one, for a while. */
+    private static final int LIMITS_INHERITED = 3;
 
     /** Room comes an item at a time, and is offered to all who wait once in this time. */
     private static final long WAKE_MILLIS = 5;
@@ -72,6 +77,13 @@ final class Budget {
     /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */
     boolean isSwamped() {
         return (bytes - limitBytes) / notchBytes >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER;
+    }
+
+    /** The account is null if the deployment has no part here. */
+    Space space(@Nullable Account account) {
+        long used = account == null ? 0 : account.ownBytes;
+        long most = LongMath.saturatedMultiply(LIMITS_INHERITED, LongMath.saturatedAdd(limitBytes, notchBytes));
+        return new Space(used, Math.max(used, most - (bytes - used)));
     }
 
     private long notches(Kind kind) {

@@ -1,13 +1,13 @@
 package dev.tidelock.engine;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.model.End;
 
 /**
- * The contents of one port, buffer or cell, on their way from one deployment to the next.
+ * How much one port, buffer or cell holds.
  *
  * @param kind {@code POP} for a buffer
  * @param items acknowledged items that would be lost with it: a buffer's content, a port's kept takes, or a
  *     cell's content unless that is its initial one
+ * @param bytes about what it takes of the heap, if it shares no value with another
  */
-public record Holding(End.Kind kind, String name, long items, ByteString state) {}
+public record Holding(End.Kind kind, String name, long items, long bytes) {}

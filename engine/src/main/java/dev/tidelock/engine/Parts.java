@@ -2,6 +2,7 @@ package dev.tidelock.engine;
 
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Store;
@@ -20,13 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The deployments on one leader: adds and removes them, and passes each what its neighbours say. */
 final class Parts implements Admin, Links.Listener {
+    /** Up to this much, a stopped part's outcomes are cheaper to keep alone than with the part. */
+    private static final long LIGHT_BYTES = 256 << 10;
+
     final Context context;
+    private final Arrivals arrivals;
     private final Map<Long, LivePart> parts = new LinkedHashMap<>();
     private final Map<String, List<LivePart>> byConnector = new HashMap<>();
 
     Parts(Store store, long term, long nowNanos) {
         context = new Context(store, term, nowNanos, this);
-        store.parts().forEach(this::add);
+        arrivals = new Arrivals(context.journal, this::start);
+        for (PartStore part : store.parts()) {
+            if (part.stage() == Stage.FILLING) {
+                arrivals.recover(part);
+            } else {
+                add(part);
+            }
+        }
         keepLinks();
     }
 
@@ -61,15 +73,10 @@ final class Parts implements Admin, Links.Listener {
     }
 
     @Override
-    public void install(Part part, List<Holding> holdings, Runnable saved) {
-        if (!parts.containsKey(part.deployment())) {
-            PartStore store = context.journal.install(part);
-            Holdings.fill(store, holdings, effect -> context.journal.write(store, effect));
-            LivePart live = add(store);
-            keepLinks();
-            live.neighbours().forEach(live::greet);
-        }
-        context.afterCommit(saved);
+    public void install(Delivery delivery, Consumer<Delivery.Receipt> saved) {
+        Delivery.Receipt receipt =
+                parts.containsKey(delivery.deployment()) ? Delivery.Receipt.STARTED : arrivals.accept(delivery);
+        context.afterCommit(() -> saved.accept(receipt));
     }
 
     @Override
@@ -78,10 +85,26 @@ final class Parts implements Admin, Links.Listener {
     }
 
     @Override
-    public void export(long deployment, Consumer<List<Holding>> saved) {
+    public void count(long deployment, Consumer<List<Holding>> saved) {
         LivePart part = parts.get(deployment);
-        List<Holding> holdings = part == null ? List.of() : Holdings.export(part.store);
+        List<Holding> holdings = part == null ? List.of() : Holdings.count(part.store);
         context.afterCommit(() -> saved.accept(holdings));
+    }
+
+    @Override
+    public Space space(long deployment) {
+        LivePart part = parts.get(deployment);
+        return context.budget.space(part == null ? null : part.account);
+    }
+
+    @Override
+    public boolean export(long deployment, List<Move> moves, Consumer<Shipment> saved) {
+        LivePart part = parts.get(deployment);
+        Shipment shipment = part == null ? null : Holdings.export(part.store, moves);
+        if (shipment != null) {
+            context.afterCommit(() -> saved.accept(shipment));
+        }
+        return shipment != null;
     }
 
     @Override
@@ -93,12 +116,31 @@ final class Parts implements Admin, Links.Listener {
     }
 
     @Override
-    public void remove(long deployment, Runnable saved) {
+    public void retire(long deployment, Runnable saved) {
         change(deployment, saved, part -> {
-            part.remove();
-            parts.remove(deployment);
-            byConnector.values().removeIf(deployments -> deployments.remove(part) && deployments.isEmpty());
+            Part definition = part.store.part();
+            long bytes = Holdings.count(part.store).stream()
+                    .mapToLong(Holding::bytes)
+                    .sum();
+            Holdings.withdraw(part.store, part::write);
+            if (definition.fragments().isEmpty() || bytes > LIGHT_BYTES) {
+                return;
+            }
+            List<Effect.Orphan> outcomes = Holdings.orphans(part.store);
+            remove(part);
+            if (!outcomes.isEmpty()) {
+                LivePart bare = add(context.journal.install(new Part(
+                        definition.connector(), deployment, definition.shard(), List.of(), List.of(), List.of())));
+                outcomes.forEach(bare::write);
+                bare.enter(Stage.DISCARDED);
+            }
         });
+    }
+
+    @Override
+    public void remove(long deployment, Runnable saved) {
+        arrivals.remove(deployment);
+        change(deployment, saved, this::remove);
     }
 
     @Override
@@ -159,6 +201,21 @@ final class Parts implements Admin, Links.Listener {
             keepLinks();
         }
         context.afterCommit(saved);
+    }
+
+    private void start(PartStore store) {
+        LivePart live = add(store);
+        keepLinks();
+        live.neighbours().forEach(live::greet);
+    }
+
+    private void remove(LivePart part) {
+        part.remove();
+        parts.remove(part.deployment());
+        byConnector.computeIfPresent(part.store.part().connector(), (_, deployments) -> {
+            deployments.remove(part);
+            return deployments.isEmpty() ? null : deployments;
+        });
     }
 
     private LivePart add(PartStore store) {

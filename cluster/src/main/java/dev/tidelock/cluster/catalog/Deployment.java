@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * deploy    (none), STOPPED -> INSTALLING -> RETIRING -> RUNNING
  * change    RUNNING -> FREEZING -> REPLACING -> RETIRING -> RUNNING
- * undeploy  RUNNING -> STOPPING -> STOPPED, or RUNNING -> FORCING -> DISCARDING -> STOPPED
+ * undeploy  RUNNING -> STOPPING -> CLEARING -> STOPPED, or RUNNING -> FORCING -> DISCARDING -> CLEARING -> STOPPED
  * give up   INSTALLING -> ABANDONING -> STOPPED
  * refusal   FREEZING, STOPPING, FORCING -> THAWING -> RUNNING
  * </pre>
@@ -31,9 +31,10 @@ public record Deployment(
         STOPPING("stopping"),
         FORCING("stopping"),
         DISCARDING("stopping"),
+        CLEARING("stopping"),
         /** Removes what an unfinished install has started, and goes back to the layout before. */
         ABANDONING("stopping"),
-        /** The parts stay, frozen, for their clients' outcomes and marks. */
+        /** The shards keep only the clients' outcomes and marks. */
         STOPPED("stopped");
 
         private final String word;

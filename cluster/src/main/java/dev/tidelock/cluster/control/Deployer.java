@@ -13,7 +13,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.Planner;
-import dev.tidelock.engine.Holding;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 /** Answers deploy and undeploy at the catalog's leader. Requests about one name take turns; others run together. */
 final class Deployer {
     private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
+
+    private record Placed(Definition definition, Layout layout) {}
 
     private final CatalogWriter writer;
     private final Roster roster;
@@ -61,18 +63,18 @@ final class Deployer {
             if (running != null && running.layout().digest().equals(digest)) {
                 return reply(request, running.layout(), false, true, List.of());
             }
-            List<String> difference = running == null ? List.of() : difference(running.layout(), request);
             // Only rules can cut a region, and so give its other nodes a choice of sites.
             Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
-            if (running != null && !request.confirm()) {
-                Layout unsaved = place(new Edit(writer.committed()), request, digest, remoteSites);
-                return reply(request, unsaved, true, false, difference);
-            }
+            List<String> difference = new ArrayList<>();
             if (running != null) {
-                rollouts.glance(name, running.layout());
+                Placed unsaved = place(new Edit(writer.committed()), request, digest, remoteSites);
+                difference.addAll(difference(request, running.layout(), unsaved.definition()));
+                if (!request.confirm()) {
+                    return reply(request, unsaved.layout(), true, false, difference);
+                }
             }
             writer.update(edit -> {
-                Layout layout = place(edit, request, digest, remoteSites);
+                Layout layout = place(edit, request, digest, remoteSites).layout();
                 Deployment before = edit.base().deployments().get(name);
                 edit.put(
                         running == null
@@ -105,7 +107,7 @@ final class Deployer {
                 return new Undeploy.Reply(name, 0);
             }
             Deployment running = writer.committed().requireDeployed(name);
-            List<Holding> holdings = rollouts.glance(name, running.layout());
+            List<Inheritance.Held> holdings = rollouts.glance(name, running.layout());
             if (!request.force()) {
                 Rollout.requireDelivered(name, holdings, running.layout());
             }
@@ -129,7 +131,7 @@ final class Deployer {
     }
 
     /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
-    private Layout place(Edit edit, Deploy request, String digest, Set<String> remoteSites) {
+    private Placed place(Edit edit, Deploy request, String digest, Set<String> remoteSites) {
         Slots slots = new Slots(edit.base(), roster, request.name(), request.placement(), remoteSites);
         Plan plan;
         try {
@@ -138,15 +140,28 @@ final class Deployer {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }
         slots.makeUsed(plan, edit);
-        edit.put(edit.version(), new Definition(request.connector(), request.placement(), plan));
-        return Layouts.of(edit.version(), digest, request.connector(), plan);
+        Definition definition = new Definition(request.connector(), request.placement(), plan);
+        edit.put(edit.version(), definition);
+        return new Placed(definition, Layouts.of(edit.version(), digest, request.connector(), plan));
     }
 
-    private List<String> difference(Layout running, Deploy request) {
+    /** If a shard does not answer, the difference can still be shown, but the change is not begun. */
+    private List<String> difference(Deploy request, Layout running, Definition after) {
         Definition before = writer.definition(running.id());
-        return before == null
-                ? List.of("the running connector's definition was lost when the catalog was recovered")
-                : Difference.between(before, request.connector(), request.placement());
+        List<String> lines = new ArrayList<>(
+                before == null
+                        ? List.of("the running connector's definition was lost when the catalog was recovered")
+                        : Difference.between(before, request.connector(), request.placement()));
+        try {
+            lines.addAll(Difference.ofItems(
+                    new Inheritance(rollouts.glance(request.name(), running), running, before, after)));
+        } catch (ClusterException e) {
+            if (request.confirm() || e.kind() != ClusterException.Kind.REFUSED) {
+                throw e;
+            }
+            lines.add("! what it holds is not known, since one of its shards does not answer");
+        }
+        return lines;
     }
 
     private static Deploy.Reply reply(

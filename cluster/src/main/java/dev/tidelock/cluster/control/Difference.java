@@ -10,13 +10,17 @@ import dev.tidelock.model.Json;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Says, for people, how one connector differs from another: a line for each thing that goes (-) or comes (+). */
+/**
+ * Says, for people, how one connector differs from another: a line for each thing that goes (-) or comes (+), for
+ * items that are kept (=), and for those over which the change would be refused (!).
+ */
 final class Difference {
     private static final int LINES_OF_A_KIND = 20;
 
@@ -30,6 +34,13 @@ final class Difference {
         return lines.isEmpty() ? List.of("the order of its ports, channels or placement rules differs") : lines;
     }
 
+    static List<String> ofItems(Inheritance inheritance) {
+        List<String> lines = new ArrayList<>();
+        list(lines, "= ", inheritance.destinations());
+        list(lines, "! ", inheritance.losses());
+        return lines;
+    }
+
     private static <T> void compare(List<String> lines, T before, T after, Function<T, Stream<String>> describe) {
         Multiset<String> old = LinkedHashMultiset.create(describe.apply(before).toList());
         Multiset<String> next = LinkedHashMultiset.create(describe.apply(after).toList());
@@ -37,7 +48,7 @@ final class Difference {
         list(lines, "+ ", Multisets.difference(next, old));
     }
 
-    private static void list(List<String> lines, String sign, Multiset<String> things) {
+    private static void list(List<String> lines, String sign, Collection<String> things) {
         things.stream().limit(LINES_OF_A_KIND).forEach(thing -> lines.add(sign + thing));
         if (things.size() > LINES_OF_A_KIND) {
             lines.add(sign + "and " + (things.size() - LINES_OF_A_KIND) + " more");

@@ -1,64 +1,92 @@
 package dev.tidelock.cluster.control;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
+import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Succession;
+import dev.tidelock.compiler.Succession.Holder;
+import dev.tidelock.compiler.Succession.Match;
+import dev.tidelock.compiler.Succession.Slot;
 import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Space;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Which new part gets each holding of the deployment before, and what would be lost on the way. */
+/** Where everything that one deployment holds goes in the next, and what would be lost on the way. */
 final class Inheritance {
-    /** One shard's share travels in one message and is saved in one record. */
-    private static final long MAX_BYTES_PER_SHARD = 64L << 20;
+    /** The outcomes of a port that is gone are kept in one record, and share no values with other ports. */
+    private static final long MAX_BYTES_OF_GONE_PORTS = 64L << 20;
 
-    private final Map<Integer, List<Holding>> shares = new HashMap<>();
+    /** Any shard is trusted to have room for so much. */
+    private static final long BYTES_WITHOUT_ASKING = 16L << 20;
+
+    /** A holding, and the shard that has it. */
+    record Held(int shard, Holding holding) {}
+
+    /** What one old shard sends to one new part at a stretch. */
+    record Consignment(int source, List<Move> moves) {}
+
+    private record Target(int shard, int end) {}
+
+    /** Of a buffer's items, those that go to the same new buffer. */
+    private record Slice(Held from, long skip, long count) {}
+
+    /** A buffer that is filled from several shards takes one turn for each, to keep its order. */
+    private record Turn(int number, int source) {}
+
+    private final Map<Layouts.EndName, Held> unassigned = new LinkedHashMap<>();
+    private final Map<Layouts.EndName, Target> targets = new HashMap<>();
+    private final Map<String, List<Slice>> slices = new LinkedHashMap<>();
+    private final Map<Integer, SortedMap<Turn, List<Move>>> moves = new HashMap<>();
+    /** By new shard and old, as if no value were shared. */
+    private final Table<Integer, Integer, Long> bytes = TreeBasedTable.create();
+
     private final List<String> losses = new ArrayList<>();
+    private final List<String> destinations = new ArrayList<>();
 
-    Inheritance(List<Holding> holdings, Layout before, Layout after, Plan plan) {
-        Map<Layouts.EndName, Layout.Place> ends = Layouts.ends(plan);
-        Map<String, Layout.BufferPlace> oldBuffers = buffers(before);
-        Map<String, Layout.BufferPlace> newBuffers = buffers(after);
-        // A ring would be left without the token that its missing buffer held, so then all tokens start afresh.
-        boolean keepTokens = holdings.stream()
-                .filter(holding -> isTokens(holding, oldBuffers))
-                .allMatch(holding -> holding.items() == 0 || fits(holding, newBuffers));
-        for (Holding holding : holdings) {
-            if (isTokens(holding, oldBuffers) && !keepTokens) {
-                continue;
-            }
-            Layout.Place place = ends.get(new Layouts.EndName(holding.kind(), holding.name()));
-            if (place != null) {
-                give(place.shard(), holding);
-                if (holding.kind() == End.Kind.POP && !fits(holding, newBuffers)) {
-                    losses.add(holds(holding) + ", more than its new capacity");
-                }
-            } else if (holding.kind().port()) {
-                give(plan.parts().getFirst().shard(), holding);
-                if (holding.items() > 0 && before.ports().containsKey(holding.name())) {
-                    losses.add("port " + holding.name() + " would go, but keeps " + items(holding.items())
-                            + " for clients that have not said done");
-                }
-            } else if (holding.items() > 0) {
-                losses.add(holds(holding) + ", and is not in the new connector");
-            }
+    /** @param before null if only the ports' holdings are to be kept, or if it is no longer known */
+    Inheritance(List<Held> holdings, Layout layout, @Nullable Definition before, Definition after) {
+        holdings.forEach(held -> unassigned.put(name(held.holding()), held));
+        after.plan().parts().forEach(this::addTargets);
+        if (before != null) {
+            bequeath(new Succession(before.connector(), before.plan(), after.connector(), after.plan()));
         }
-        shares.forEach((shard, share) -> {
-            long bytes =
-                    share.stream().mapToLong(holding -> holding.state().size()).sum();
-            if (bytes > MAX_BYTES_PER_SHARD) {
-                losses.add((bytes >> 20) + " MiB of items and outcomes would go to shard " + shard
-                        + ", and a change can carry " + (MAX_BYTES_PER_SHARD >> 20) + " MiB");
-            }
-        });
+        List<Held> left = List.copyOf(unassigned.values());
+        undelivered(left, layout)
+                .forEach(holding -> losses.add(holds(holding) + ", and the running connector's definition is lost"));
+        bequeathPorts(
+                left.stream().filter(held -> held.holding().kind().port()).toList(),
+                layout,
+                after.plan().parts().getFirst().shard());
     }
 
-    List<Holding> share(int shard) {
-        return shares.getOrDefault(shard, List.of());
+    /** In the order in which they must arrive. */
+    List<Consignment> consignments(int shard) {
+        return moves.getOrDefault(shard, new TreeMap<>()).entrySet().stream()
+                .map(turn -> new Consignment(turn.getKey().source(), turn.getValue()))
+                .toList();
+    }
+
+    /** How many new parts get anything. */
+    int heirs() {
+        return moves.size();
     }
 
     /** In words; empty if the change is safe. */
@@ -66,39 +94,202 @@ final class Inheritance {
         return losses;
     }
 
+    /** In words, each new shard whose servers would run out of memory. */
+    List<String> shortages(IntFunction<Space> spaces) {
+        List<String> shortages = new ArrayList<>();
+        bytes.rowMap().forEach((shard, sources) -> {
+            if (sources.values().stream().mapToLong(Long::longValue).sum() > BYTES_WITHOUT_ASKING) {
+                long needed = sources.entrySet().stream()
+                        .mapToLong(source -> Math.min(
+                                source.getValue(), spaces.apply(source.getKey()).usedBytes()))
+                        .sum();
+                long room = spaces.apply(shard).roomBytes();
+                if (needed > room) {
+                    shortages.add((needed >> 20) + " MiB would go to shard " + shard + ", which has room for "
+                            + (room >> 20) + " MiB");
+                }
+            }
+        });
+        return shortages;
+    }
+
+    /** In words, where the items in buffers and cells go. */
+    List<String> destinations() {
+        return destinations;
+    }
+
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
-    static List<Holding> undelivered(List<Holding> holdings, Layout layout) {
-        Map<String, Layout.BufferPlace> buffers = buffers(layout);
+    static List<Holding> undelivered(List<Held> holdings, Layout layout) {
+        Set<String> tokens = layout.buffers().stream()
+                .filter(Layout.BufferPlace::tokensOnly)
+                .map(Layout.BufferPlace::name)
+                .collect(Collectors.toSet());
         return holdings.stream()
-                .filter(holding -> !holding.kind().port() && holding.kind() != End.Kind.PUSH)
-                .filter(holding -> holding.items() > 0 && !isTokens(holding, buffers))
+                .map(Held::holding)
+                .filter(holding -> !holding.kind().port() && holding.items() > 0 && !tokens.contains(holding.name()))
                 .toList();
     }
 
     static String holds(Holding holding) {
-        return (holding.kind() == End.Kind.CELL ? "cell " : "buffer ") + holding.name() + " holds "
-                + items(holding.items());
+        return label(holding.kind(), holding.name()) + " holds " + items(holding.items());
+    }
+
+    private void addTargets(Part part) {
+        List<End> ends = part.fragments().stream()
+                .flatMap(fragment -> fragment.ends().stream())
+                .toList();
+        for (int index = 0; index < ends.size(); index++) {
+            End end = ends.get(index);
+            targets.put(new Layouts.EndName(end.kind(), end.name()), new Target(part.shard(), index));
+        }
+    }
+
+    private void bequeath(Succession succession) {
+        // A ring must not end up with a token too few or too many, so then all its buffers start afresh.
+        Set<Integer> broken = succession.matches().stream()
+                .filter(match -> match.circuit() != Succession.NO_CIRCUIT)
+                .filter(match -> succession.isReseeded(match.circuit()) || !fits(match))
+                .map(Match::circuit)
+                .collect(Collectors.toSet());
+        for (Match match : succession.matches()) {
+            Holder heir = match.heir();
+            if (match.circuit() == Succession.NO_CIRCUIT) {
+                explain(match);
+            }
+            if (heir != null && fits(match) && !broken.contains(match.circuit())) {
+                hand(held(match.before()), heir);
+            }
+            held(match.before()).forEach(held -> unassigned.remove(name(held.holding())));
+        }
+        slices.forEach(this::fill);
+    }
+
+    private void explain(Match match) {
+        Holder heir = match.heir();
+        long count = count(match.before());
+        if (count == 0) {
+            return;
+        }
+        String holds = label(match.before().kind(), match.before().name()) + " holds " + items(count);
+        if (heir == null) {
+            losses.add(holds + ", and " + match.remark());
+        } else if (!fits(match)) {
+            losses.add(holds + ", more than its new capacity");
+        } else {
+            boolean stays = heir.name().equals(match.before().name());
+            String verb = (stays ? "stay" : "move") + (count == 1 ? "s" : "");
+            destinations.add(holds + ", which " + verb + (stays ? "" : " to " + heir.name()) + ", " + match.remark());
+        }
+    }
+
+    /** Packs the items towards the reader, as the buffers' own moves would. */
+    private void hand(List<Held> sources, Holder heir) {
+        if (heir.kind() == End.Kind.CELL) {
+            Target target = target(End.Kind.CELL, heir.slots().getFirst().name());
+            sources.forEach(held -> send(target.shard(), 0, held, Move.whole(held.holding(), target.end())));
+            return;
+        }
+        int source = 0;
+        long skip = 0;
+        for (Slot slot : heir.slots()) {
+            List<Slice> filling = slices.computeIfAbsent(slot.name(), _ -> new ArrayList<>(0));
+            for (long room = slot.capacity(); room > 0 && source < sources.size(); ) {
+                Held from = sources.get(source);
+                long count = Math.min(room, from.holding().items() - skip);
+                if (count > 0) {
+                    filling.add(new Slice(from, skip, count));
+                }
+                room -= count;
+                skip += count;
+                if (skip == from.holding().items()) {
+                    source++;
+                    skip = 0;
+                }
+            }
+            // Moving nothing into it takes out the item that it would start with.
+            if (filling.isEmpty() && slot.prefilled() && !sources.isEmpty()) {
+                filling.add(new Slice(sources.getFirst(), 0, 0));
+            }
+        }
+    }
+
+    private void fill(String buffer, List<Slice> filling) {
+        Target target = target(End.Kind.POP, buffer);
+        long total = filling.stream().mapToLong(Slice::count).sum();
+        int turn = 0;
+        for (int index = 0; index < filling.size(); index++) {
+            Slice slice = filling.get(index);
+            // Within one consignment the moves to an end keep their order.
+            if (index > 0
+                    && slice.from().shard() != filling.get(index - 1).from().shard()) {
+                turn++;
+            }
+            String from = slice.from().holding().name();
+            Move move = new Move(
+                    End.Kind.POP, from, target.end(), slice.skip(), slice.count(), index == 0 ? total : Move.LATER);
+            send(target.shard(), turn, slice.from(), move);
+        }
+    }
+
+    private void bequeathPorts(List<Held> ports, Layout layout, int keeper) {
+        long goneBytes = 0;
+        for (Held held : ports) {
+            Holding holding = held.holding();
+            Target target = targets.getOrDefault(name(holding), new Target(keeper, Move.NO_END));
+            send(target.shard(), 0, held, Move.whole(holding, target.end()));
+            if (target.end() == Move.NO_END) {
+                goneBytes += holding.bytes();
+                if (holding.items() > 0 && layout.ports().containsKey(holding.name())) {
+                    losses.add("port " + holding.name() + " would go, but keeps " + items(holding.items())
+                            + " for clients that have not said done");
+                }
+            }
+        }
+        if (goneBytes > MAX_BYTES_OF_GONE_PORTS) {
+            losses.add("ports that are not in the new connector keep " + (goneBytes >> 20) + " MiB for clients that"
+                    + " have not said done, and the limit is " + (MAX_BYTES_OF_GONE_PORTS >> 20) + " MiB");
+        }
+    }
+
+    private void send(int shard, int turn, Held from, Move move) {
+        Holding holding = from.holding();
+        double share = holding.items() == 0 ? 1 : (double) move.count() / holding.items();
+        bytes.row(shard).merge(from.shard(), (long) (share * holding.bytes()), Long::sum);
+        moves.computeIfAbsent(
+                        shard,
+                        _ -> new TreeMap<>(Comparator.comparingInt(Turn::number).thenComparingInt(Turn::source)))
+                .computeIfAbsent(new Turn(turn, from.shard()), _ -> new ArrayList<>())
+                .add(move);
+    }
+
+    private Target target(End.Kind kind, String name) {
+        return requireNonNull(targets.get(new Layouts.EndName(kind, name)), name);
+    }
+
+    private boolean fits(Match match) {
+        return count(match.before()) <= (match.heir() == null ? 0 : match.heir().capacity());
+    }
+
+    private long count(Holder holder) {
+        return held(holder).stream().mapToLong(held -> held.holding().items()).sum();
+    }
+
+    private List<Held> held(Holder holder) {
+        return holder.slots().stream()
+                .map(slot -> unassigned.get(new Layouts.EndName(holder.kind(), slot.name())))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static Layouts.EndName name(Holding holding) {
+        return new Layouts.EndName(holding.kind(), holding.name());
+    }
+
+    private static String label(End.Kind kind, String name) {
+        return (kind == End.Kind.CELL ? "cell " : "buffer ") + name;
     }
 
     private static String items(long count) {
         return count + (count == 1 ? " item" : " items");
-    }
-
-    private void give(int shard, Holding holding) {
-        shares.computeIfAbsent(shard, _ -> new ArrayList<>()).add(holding);
-    }
-
-    private static boolean isTokens(Holding holding, Map<String, Layout.BufferPlace> buffers) {
-        Layout.BufferPlace buffer = buffers.get(holding.name());
-        return holding.kind() == End.Kind.POP && buffer != null && buffer.tokensOnly();
-    }
-
-    private static boolean fits(Holding holding, Map<String, Layout.BufferPlace> buffers) {
-        Layout.BufferPlace buffer = buffers.get(holding.name());
-        return buffer != null && holding.items() <= buffer.capacity();
-    }
-
-    private static Map<String, Layout.BufferPlace> buffers(Layout layout) {
-        return layout.buffers().stream().collect(Collectors.toMap(Layout.BufferPlace::name, Function.identity()));
     }
 }

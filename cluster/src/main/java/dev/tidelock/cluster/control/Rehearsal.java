@@ -3,7 +3,6 @@ package dev.tidelock.cluster.control;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.Holding;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.model.Part;
 import java.util.List;
@@ -20,11 +19,11 @@ final class Rehearsal {
     private Rehearsal() {}
 
     /** Throws a refusal if a leader or a follower would fail on the install. */
-    static void requireInstallable(Part part, List<Holding> holdings) {
+    static void requireInstallable(Part part) {
         try {
             ShardState state = ShardState.empty(part.shard());
             Engine engine = state.lead(1, 0);
-            engine.admin().install(part, holdings, () -> {});
+            engine.admin().install(part, List.of(), () -> {});
             ByteString record = engine.turn(0).record();
             if (record != null) {
                 state.apply(record);

@@ -5,16 +5,21 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.Inheritance.Held;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
-import dev.tidelock.compiler.Plan;
+import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.Space;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +116,10 @@ final class Rollout {
             }
             case DISCARDING -> {
                 order(layout, Orders.DISCARD);
+                yield deployment.at(Stage.CLEARING);
+            }
+            case CLEARING -> {
+                order(layout, Orders.RETIRE);
                 yield deployment.at(Stage.STOPPED);
             }
             case RUNNING, STOPPED -> deployment;
@@ -129,17 +138,15 @@ final class Rollout {
         }
     }
 
-    private Deployment decide(Deployment deployment, List<Holding> holdings) {
+    private Deployment decide(Deployment deployment, List<Held> holdings) {
         Layout layout = deployment.layout();
         Layout next = deployment.other();
         if (next != null) {
-            Plan plan = plan(next);
-            Inheritance inheritance = new Inheritance(holdings, layout, next, plan);
-            List<String> losses = inheritance.losses();
-            if (!losses.isEmpty()) {
-                throw refuse("the change to " + name + " would drop acknowledged items", losses, "take them first");
-            }
-            rehearse(plan, inheritance);
+            Definition after = definition(next);
+            Inheritance inheritance = new Inheritance(holdings, layout, writer.definition(layout.id()), after);
+            requireSafe(inheritance);
+            requireRoom(inheritance, layout);
+            rehearse(after);
             return new Deployment(name, Stage.REPLACING, next, layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
@@ -148,10 +155,10 @@ final class Rollout {
         dropped = Inheritance.undelivered(holdings, layout).stream()
                 .mapToLong(Holding::items)
                 .sum();
-        return deployment.at(dropped > 0 ? Stage.DISCARDING : Stage.STOPPED);
+        return deployment.at(dropped > 0 ? Stage.DISCARDING : Stage.CLEARING);
     }
 
-    private List<Holding> freeze(Layout layout) {
+    private List<Held> freeze(Layout layout) {
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
         while (order(layout, Orders.FREEZE).contains(false)) {
             if (deadline.passed()) {
@@ -159,55 +166,91 @@ final class Rollout {
             }
             Waiting.sleep(DRAIN_POLL);
         }
-        return export(layout);
+        return count(calls, leaders, layout, ORDER_PATIENCE);
     }
 
-    private List<Holding> export(Layout layout) {
-        return order(layout, Orders.EXPORT).stream()
-                .flatMap(holdings -> holdings.all().stream())
+    /** How much each end of a connector holds. */
+    static List<Held> count(Calls calls, LeaderCalls leaders, Layout layout, Duration patience) {
+        return calls
+                .all(
+                        layout.shards(),
+                        shard ->
+                                leaders
+                                        .call(shard, Exports.COUNT, new Queries.PartOf(shard, layout.id()), patience)
+                                        .all()
+                                        .stream()
+                                        .map(holding -> new Held(shard, holding))
+                                        .toList())
+                .stream()
+                .flatMap(List::stream)
                 .toList();
     }
 
     private Deployment install(Deployment deployment) {
         Layout layout = deployment.layout();
         Layout before = deployment.other();
+        Layout source = Objects.requireNonNullElse(before, layout);
         boolean replacing = deployment.stage() == Stage.REPLACING;
-        List<Holding> holdings = before == null
+        List<Held> holdings = before == null
                 ? List.of()
-                : export(before).stream()
-                        .filter(holding -> replacing || holding.kind().port())
+                : count(calls, leaders, before, ORDER_PATIENCE).stream()
+                        .filter(held -> replacing || held.holding().kind().port())
                         .toList();
-        Plan plan = plan(layout);
-        Inheritance inheritance = new Inheritance(holdings, before == null ? layout : before, layout, plan);
+        Definition after = definition(layout);
+        Inheritance inheritance =
+                new Inheritance(holdings, source, replacing ? writer.definition(source.id()) : null, after);
         try {
+            requireSafe(inheritance);
             // A replacement was rehearsed while the connector before it could still be thawed.
             if (!replacing) {
-                rehearse(plan, inheritance);
+                rehearse(after);
             }
         } catch (ClusterException e) {
-            if (e.kind() != ClusterException.Kind.REFUSED) {
+            // Some parts of a replacement may be delivering already, so it can only wait.
+            if (replacing || e.kind() != ClusterException.Kind.REFUSED) {
                 throw e;
             }
             refusal = e;
             return new Deployment(name, Stage.ABANDONING, layout, before);
         }
-        calls.all(plan.parts(), part -> {
-            var install = new Orders.Install(target(layout, part.shard()), part, inheritance.share(part.shard()));
-            return leaders.call(part.shard(), Orders.INSTALL, install, ORDER_PATIENCE);
-        });
+        calls.all(
+                after.plan().parts(),
+                part -> new Carrier(leaders, target(layout, part.shard()), part).install(inheritance, source.id()));
         return before == null ? deployment.at(Stage.RUNNING) : new Deployment(name, Stage.RETIRING, layout, before);
     }
 
-    private static void rehearse(Plan plan, Inheritance inheritance) {
-        plan.parts().forEach(part -> Rehearsal.requireInstallable(part, inheritance.share(part.shard())));
+    private void requireSafe(Inheritance inheritance) {
+        if (!inheritance.losses().isEmpty()) {
+            throw refuse(
+                    "the change to " + name + " would drop or misplace acknowledged items",
+                    inheritance.losses(),
+                    "take them first");
+        }
     }
 
-    private Plan plan(Layout layout) {
+    private void requireRoom(Inheritance inheritance, Layout before) {
+        Map<Integer, Space> spaces = new HashMap<>();
+        List<String> shortages = inheritance.shortages(shard -> spaces.computeIfAbsent(
+                shard,
+                _ -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, before.id()), ORDER_PATIENCE)));
+        if (!shortages.isEmpty()) {
+            throw refuse(
+                    "the change to " + name + " would exhaust a server's memory",
+                    shortages,
+                    "take some items first, or spread it over more servers");
+        }
+    }
+
+    private static void rehearse(Definition definition) {
+        definition.plan().parts().forEach(Rehearsal::requireInstallable);
+    }
+
+    private Definition definition(Layout layout) {
         Definition definition = writer.definition(layout.id());
         if (definition == null) {
             throw Waiting.unavailable("its definition was lost when the catalog was recovered");
         }
-        return definition.plan();
+        return definition;
     }
 
     private <R> List<R> order(Layout layout, Method<Orders.Target, R> method) {
@@ -218,7 +261,7 @@ final class Rollout {
         return new Orders.Target(shard, name, layout.id(), stamp);
     }
 
-    static void requireDelivered(String name, List<Holding> holdings, Layout layout) {
+    static void requireDelivered(String name, List<Held> holdings, Layout layout) {
         List<String> full = Inheritance.undelivered(holdings, layout).stream()
                 .map(Inheritance::holds)
                 .toList();

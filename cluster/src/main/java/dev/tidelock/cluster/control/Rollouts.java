@@ -1,14 +1,11 @@
 package dev.tidelock.cluster.control;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.LeaderCalls;
-import dev.tidelock.cluster.shard.Queries;
-import dev.tidelock.engine.Holding;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -74,17 +71,9 @@ final class Rollouts {
     }
 
     /** What a running connector holds just now, without the contents. Looking first spares it a needless freeze. */
-    List<Holding> glance(String name, Layout layout) {
+    List<Inheritance.Held> glance(String name, Layout layout) {
         try {
-            return calls
-                    .all(
-                            layout.shards(),
-                            shard -> leaders.call(
-                                    shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), LOOK_PATIENCE))
-                    .stream()
-                    .flatMap(ends -> ends.all().stream())
-                    .map(end -> new Holding(end.kind(), end.name(), end.waiting(), ByteString.EMPTY))
-                    .toList();
+            return Rollout.count(calls, leaders, layout, LOOK_PATIENCE);
         } catch (ClusterException e) {
             throw Waiting.stopping() ? e : Rollout.cannotStop(name, e);
         }

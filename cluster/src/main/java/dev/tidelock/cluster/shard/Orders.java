@@ -4,10 +4,8 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
-import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.PartReport;
-import dev.tidelock.model.Part;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -20,19 +18,17 @@ public final class Orders {
      */
     public record Target(int shard, String connector, long deployment, long stamp) {}
 
-    /** Starts a part. */
-    public record Install(Target target, Part part, List<Holding> holdings) {}
+    /** Brings a new part, or more of its contents. */
+    public record Install(Target target, Delivery delivery) {}
 
-    /** What a drained part holds. */
-    public record Holdings(List<Holding> all) {}
-
-    public static final Method<Install, Boolean> INSTALL = new Method<>("install", Install.class, Boolean.class);
+    public static final Method<Install, Delivery.Receipt> INSTALL =
+            new Method<>("install", Install.class, Delivery.Receipt.class);
 
     /** Answers whether the part was frozen and drained already. */
     public static final Method<Target, Boolean> FREEZE = new Method<>("freeze", Target.class, Boolean.class);
 
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
-    public static final Method<Target, Holdings> EXPORT = new Method<>("export", Target.class, Holdings.class);
+    public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
     public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
 
@@ -43,11 +39,10 @@ public final class Orders {
     }
 
     public void serve(Calls calls) {
+        new Exports(copies).serve(calls);
         calls.serve(
                 INSTALL,
-                order -> obey(
-                        order.target(),
-                        (admin, done) -> admin.install(order.part(), order.holdings(), () -> done.complete(true))));
+                order -> obey(order.target(), (admin, done) -> admin.install(order.delivery(), done::complete)));
         calls.serve(
                 FREEZE,
                 target -> obey(target, (admin, done) -> {
@@ -61,11 +56,8 @@ public final class Orders {
                 target -> obey(
                         target, (admin, done) -> admin.freeze(target.deployment(), false, () -> done.complete(true))));
         calls.serve(
-                EXPORT,
-                target -> obey(
-                        target,
-                        (admin, done) ->
-                                admin.export(target.deployment(), holdings -> done.complete(new Holdings(holdings)))));
+                RETIRE,
+                target -> obey(target, (admin, done) -> admin.retire(target.deployment(), () -> done.complete(true))));
         calls.serve(
                 DISCARD,
                 target -> obey(target, (admin, done) -> admin.discard(target.deployment(), () -> done.complete(true))));

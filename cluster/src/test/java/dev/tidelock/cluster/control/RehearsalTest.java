@@ -25,14 +25,14 @@ class RehearsalTest {
 
     @Test
     void aSoundPartPasses() {
-        assertThatCode(() -> Rehearsal.requireInstallable(part, List.of())).doesNotThrowAnyException();
+        assertThatCode(() -> Rehearsal.requireInstallable(part)).doesNotThrowAnyException();
     }
 
     @Test
     void aPartOnWhichTheEngineThrowsIsRefused() {
         Part withoutBuffers = new Part("queue", 1, part.shard(), part.fragments(), List.of(), List.of());
 
-        assertThatThrownBy(() -> Rehearsal.requireInstallable(withoutBuffers, List.of()))
+        assertThatThrownBy(() -> Rehearsal.requireInstallable(withoutBuffers))
                 .hasMessageContaining("nothing changed")
                 .isInstanceOfSatisfying(
                         ClusterException.class, e -> assertThat(e.kind()).isEqualTo(ClusterException.Kind.REFUSED));

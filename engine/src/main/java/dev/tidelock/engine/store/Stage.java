@@ -2,6 +2,8 @@ package dev.tidelock.engine.store;
 
 /** Where a part is in its life. Stored by name. */
 public enum Stage {
+    /** Its contents are still arriving, and it has never run. */
+    FILLING,
     RUNNING,
     FROZEN,
     /** Frozen for good, and only its ports have anything to export. */

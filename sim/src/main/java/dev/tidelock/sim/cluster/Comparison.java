@@ -4,29 +4,38 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Store;
+import dev.tidelock.model.End;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Compares a leader's own state, at one point of its log, with what a follower makes of that log. */
 final class Comparison {
     private final long deployment;
     private final int inDoubt;
-    private final Map<String, List<Effect>> follower = new HashMap<>();
+    private final List<Effect> follower = new ArrayList<>();
 
     /** To be made between turns. The leader's side arrives with its next commit. */
     Comparison(Admin leader, PartReport part, World world) {
         this.deployment = part.deployment();
         this.inDoubt = part.inDoubt();
-        leader.export(deployment, holdings -> {
-            holdings.forEach(this::compare);
+        List<Shipment> shipments = new ArrayList<>();
+        for (int index = 0; index < part.ends().size(); index++) {
+            PartReport.EndReport end = part.ends().get(index);
+            if (end.kind() != End.Kind.PUSH) {
+                Move move = Move.whole(new Holding(end.kind(), end.name(), end.waiting(), 0), index);
+                checkState(leader.export(deployment, List.of(move), shipments::add), "%s is not there", end.name());
+            }
+        }
+        leader.count(deployment, _ -> {
+            compare(shipments);
             world.count("leader is compared with a follower");
         });
     }
@@ -36,16 +45,15 @@ final class Comparison {
         PartStore part = store.part(deployment);
         checkState(part.prepared().size() == inDoubt, "a follower has other rounds in doubt than its leader");
         for (EndStore end : part.ends()) {
-            List<Effect> effects = new ArrayList<>();
-            end.describe(-end.items().size(), effects::add);
-            follower.put(end.end().kind() + end.end().name(), effects);
+            if (end.end().kind() != End.Kind.PUSH) {
+                end.describe(-end.items().size(), follower::add);
+            }
         }
     }
 
-    private void compare(Holding holding) {
+    private void compare(List<Shipment> shipments) {
         List<Effect> leader = new ArrayList<>();
-        RecordReader.read(holding.state(), leader::add);
-        List<Effect> followed = follower.get(holding.kind() + holding.name());
-        checkState(leader.equals(followed), "%s is %s, but at a follower %s", holding.name(), leader, followed);
+        shipments.forEach(shipment -> RecordReader.read(shipment.next(Integer.MAX_VALUE), leader::add));
+        checkState(leader.equals(follower), "a part is %s, but at a follower %s", leader, follower);
     }
 }

@@ -1,11 +1,20 @@
 package dev.tidelock.sim.cluster;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Shipment;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +32,39 @@ final class Operator {
     /** Something to be done to a part, which answers once it is saved. */
     private interface Order<T> {
         void give(Admin admin, Part part, Consumer<T> answer);
+    }
+
+    /** Sends each piece in a delivery of its own, so that faults fall between them. */
+    private final class Installation {
+        private final Part part;
+        private final List<ByteString> pieces;
+        private int attempt;
+        private int number;
+
+        Installation(Part part, List<ByteString> pieces) {
+            this.part = part;
+            this.pieces = pieces;
+        }
+
+        void deliver(Admin admin, Consumer<Boolean> started) {
+            Delivery delivery = new Delivery(
+                    part.deployment(),
+                    attempt,
+                    number,
+                    number == 0 ? part : null,
+                    pieces.isEmpty() ? List.of() : List.of(pieces.get(number)),
+                    number + 1 >= pieces.size());
+            admin.install(delivery, receipt -> {
+                if (receipt == Delivery.Receipt.STARTED) {
+                    started.accept(true);
+                } else if (delivery.attempt() == attempt && delivery.number() == number) {
+                    boolean lost = receipt == Delivery.Receipt.LOST;
+                    attempt += lost ? 1 : 0;
+                    number = lost ? 0 : number + 1;
+                    world.clock.after(0, () -> atLeader(part, next -> deliver(next, started)));
+                }
+            });
+        }
     }
 
     private final World world;
@@ -53,7 +95,7 @@ final class Operator {
 
     void deploy() {
         busy = true;
-        install(plan, List.of(), () -> busy = false);
+        install(plan, Map.of(), () -> busy = false);
     }
 
     void redeploy() {
@@ -70,7 +112,7 @@ final class Operator {
         };
         order(plan, freeze, drained -> {
             if (!drained.contains(false)) {
-                export();
+                count();
             } else if (world.clock.nanos() < deadlineNanos) {
                 freeze(deadlineNanos);
             } else {
@@ -79,25 +121,51 @@ final class Operator {
         });
     }
 
-    private void export() {
-        Order<List<Holding>> export = (admin, part, answer) -> admin.export(part.deployment(), answer);
-        order(plan, export, exports -> {
-            List<Holding> holdings = exports.stream().flatMap(List::stream).toList();
+    private void count() {
+        Order<List<Holding>> count = (admin, part, answer) -> admin.count(part.deployment(), answer);
+        order(plan, count, counts -> {
             Plan next = scenario.placeAgain(deployment() + 1, random);
-            if (keepsEverything(next, holdings)) {
-                replace(next, holdings);
+            if (keepsEverything(next, counts.stream().flatMap(List::stream).toList())) {
+                export(next, counts, new TreeMap<>());
             } else {
                 thaw();
             }
         });
     }
 
-    private void replace(Plan next, List<Holding> holdings) {
+    /** Gathers the pieces for one new part after the other. */
+    private void export(Plan next, List<List<Holding>> counts, Map<Integer, List<ByteString>> pieces) {
+        if (pieces.size() == next.parts().size()) {
+            replace(next, pieces);
+            return;
+        }
+        Part heir = next.parts().get(pieces.size());
+        Order<Shipment> export = (admin, part, answer) -> {
+            List<Move> moves = counts.get(plan.parts().indexOf(part)).stream()
+                    .map(holding -> Move.whole(holding, end(heir, holding)))
+                    .filter(move -> move.end() != Move.NO_END)
+                    .toList();
+            // A deposed leader may not have seen the part drain. It never answers, and another is asked.
+            var _ = admin.export(part.deployment(), moves, answer);
+        };
+        order(plan, export, shipments -> {
+            List<ByteString> records = new ArrayList<>();
+            for (Shipment shipment : shipments) {
+                while (shipment.hasMore()) {
+                    records.add(shipment.next(Integer.MAX_VALUE));
+                }
+            }
+            pieces.put(heir.shard(), records);
+            export(next, counts, pieces);
+        });
+    }
+
+    private void replace(Plan next, Map<Integer, List<ByteString>> pieces) {
         Plan old = plan;
         plan = next;
         install(
                 next,
-                holdings,
+                pieces,
                 () -> change(
                         old,
                         (admin, part, saved) -> admin.remove(part.deployment(), () -> saved.accept(true)),
@@ -115,9 +183,11 @@ final class Operator {
         });
     }
 
-    private void install(Plan next, List<Holding> holdings, Runnable then) {
-        Order<Boolean> install = (admin, part, saved) -> admin.install(
-                part, holdings.stream().filter(holding -> has(part, holding)).toList(), () -> saved.accept(true));
+    private void install(Plan next, Map<Integer, List<ByteString>> pieces, Runnable then) {
+        Map<Integer, Installation> installations = new HashMap<>();
+        Order<Boolean> install = (admin, part, started) -> installations
+                .computeIfAbsent(part.shard(), shard -> new Installation(part, pieces.getOrDefault(shard, List.of())))
+                .deliver(admin, started);
         order(next, install, _ -> then.run());
     }
 
@@ -125,8 +195,8 @@ final class Operator {
     private boolean keepsEverything(Plan next, List<Holding> holdings) {
         return buffers(plan).equals(buffers(next))
                 && holdings.stream()
-                        .allMatch(holding ->
-                                holding.items() == 0 || next.parts().stream().anyMatch(part -> has(part, holding)));
+                        .allMatch(holding -> holding.items() == 0
+                                || next.parts().stream().anyMatch(part -> end(part, holding) != Move.NO_END));
     }
 
     private static Set<String> buffers(Plan plan) {
@@ -137,10 +207,11 @@ final class Operator {
                 .collect(Collectors.toSet());
     }
 
-    private static boolean has(Part part, Holding holding) {
-        return part.fragments().stream()
-                .flatMap(fragment -> fragment.ends().stream())
-                .anyMatch(end -> end.kind() == holding.kind() && end.name().equals(holding.name()));
+    private static int end(Part part, Holding holding) {
+        int index = Iterables.indexOf(
+                Iterables.concat(Lists.transform(part.fragments(), Fragment::ends)),
+                end -> end.kind() == holding.kind() && end.name().equals(holding.name()));
+        return index < 0 ? Move.NO_END : index;
     }
 
     private <T> void order(Plan of, Order<T> order, Consumer<List<T>> then) {
@@ -155,10 +226,14 @@ final class Operator {
             repeat(
                     random.nextLong(20 * Clock.MILLISECOND),
                     () -> answers.containsKey(part.shard()),
-                    () -> world.shard(part.shard())
-                            .someLeader()
-                            .ifPresent(leader -> leader.input(engine -> order.give(engine.admin(), part, answer))));
+                    () -> atLeader(part, admin -> order.give(admin, part, answer)));
         }
+    }
+
+    private void atLeader(Part part, Consumer<Admin> action) {
+        world.shard(part.shard())
+                .someLeader()
+                .ifPresent(leader -> leader.input(engine -> action.accept(engine.admin())));
     }
 
     private void repeat(long delayNanos, BooleanSupplier answered, Runnable attempt) {

@@ -1,0 +1,106 @@
+package dev.tidelock.cluster.control;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.control.Inheritance.Held;
+import dev.tidelock.compiler.Planner;
+import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.engine.Holding;
+import dev.tidelock.engine.Move;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.treo.Treo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A change of a connector whose buffers and cells hold labels of 1 MiB, carried out on lists as the shards would. */
+final class Bequest {
+    private static final List<ShardSlot> SHARDS = IntStream.range(0, 6)
+            .mapToObj(id -> new ShardSlot(id, Character.toString('a' + id % 3), "m" + id, false, 0))
+            .toList();
+
+    final Inheritance inheritance;
+
+    /** By the name of each new buffer or cell that is sent anything, oldest first. */
+    final Map<String, List<String>> contents = new TreeMap<>();
+
+    Bequest(Definition before, Function<String, List<String>> items, Definition after) {
+        List<Held> holdings = new ArrayList<>();
+        Map<String, Integer> shards = new HashMap<>();
+        for (Part part : before.plan().parts()) {
+            for (End end : ends(part)) {
+                if (end.kind() == End.Kind.POP || end.kind() == End.Kind.CELL) {
+                    int count = items.apply(end.name()).size();
+                    holdings.add(
+                            new Held(part.shard(), new Holding(end.kind(), end.name(), count, (long) count << 20)));
+                    shards.put(end.name(), part.shard());
+                }
+            }
+        }
+        inheritance = new Inheritance(holdings, Layouts.of(1, "", before.connector(), before.plan()), before, after);
+        Map<String, Long> totals = new HashMap<>();
+        for (Part part : after.plan().parts()) {
+            List<End> ends = ends(part);
+            for (Inheritance.Consignment consignment : inheritance.consignments(part.shard())) {
+                for (Move move : consignment.moves()) {
+                    assertThat(shards.get(move.name())).isEqualTo(consignment.source());
+                    End end = ends.get(move.end());
+                    assertThat(end.kind()).isEqualTo(move.kind());
+                    if (move.total() != Move.LATER) {
+                        contents.put(end.name(), new ArrayList<>());
+                        totals.put(end.name(), move.total());
+                    }
+                    requireNonNull(contents.get(end.name()))
+                            .addAll(items.apply(move.name())
+                                    .subList((int) move.skip(), (int) (move.skip() + move.count())));
+                }
+            }
+        }
+        totals.forEach((name, total) -> assertThat(contents.get(name)).hasSize(total.intValue()));
+    }
+
+    /** Between two texts with no placement rules, where each named buffer or cell holds one item: its own name. */
+    static Bequest of(String before, String after, String... holding) {
+        Definition old = define(before);
+        assertThat(holders(old)).containsAll(List.of(holding));
+        return new Bequest(old, name -> List.of(holding).contains(name) ? List.of(name) : List.of(), define(after));
+    }
+
+    static Definition define(String treo, PlacementRule... rules) {
+        Connector connector = Treo.compileText("main", Treo.libraryImports() + treo, Map.of());
+        return new Definition(connector, List.of(rules), Planner.plan("c", 1, connector, List.of(rules), SHARDS));
+    }
+
+    /** The names of its buffers and cells. */
+    static List<String> holders(Definition definition) {
+        return definition.plan().parts().stream()
+                .flatMap(part -> ends(part).stream())
+                .filter(end -> end.kind() == End.Kind.POP || end.kind() == End.Kind.CELL)
+                .map(End::name)
+                .toList();
+    }
+
+    /** Where each item is now, if the change is not refused. */
+    Map<String, String> places() {
+        assertThat(inheritance.losses()).isEmpty();
+        Map<String, String> places = new TreeMap<>();
+        contents.forEach((place, items) ->
+                items.forEach(item -> assertThat(places.put(item, place)).isNull()));
+        return places;
+    }
+
+    private static List<End> ends(Part part) {
+        return part.fragments().stream()
+                .flatMap(fragment -> fragment.ends().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,214 @@
+package dev.tidelock.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.engine.Space;
+import dev.tidelock.model.PlacementRule;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+class InheritanceTest {
+    private static final String FEED = """
+            feed<who:string>(in, out) {
+              filter<"value.to == '" + who + "'">(in, x) fifo<9>(x, y) transformer<"value.body">(y, out)
+            }
+            """;
+    private static final String FIRST = "feed#1/x->feed#1/y";
+    private static final String SECOND = "feed#2/x->feed#2/y";
+    private static final String THIRD = "feed#3/x->feed#3/y";
+
+    @Test
+    void itemsFollowTheirPortsWhenAnInstanceIsAddedBeforeThem() {
+        Bequest change = Bequest.of(feeds("a", "b"), feeds("c", "a", "b"), FIRST, SECOND);
+
+        assertThat(change.places()).containsOnly(entry(FIRST, SECOND), entry(SECOND, THIRD));
+        assertThat(Difference.ofItems(change.inheritance))
+                .containsExactly(
+                        "= buffer " + FIRST + " holds 1 item, which moves to " + SECOND + ", for a",
+                        "= buffer " + SECOND + " holds 1 item, which moves to " + THIRD + ", for b");
+    }
+
+    @Test
+    void aSubscriberThatTakesAnothersPositionDoesNotGetItsItems() {
+        assertThat(Difference.ofItems(Bequest.of(feeds("a", "b"), feeds("c", "b"), FIRST).inheritance))
+                .containsExactly("! buffer " + FIRST + " holds 1 item, and is not in the new connector");
+    }
+
+    @Test
+    void norIfBothAlsoServeAThirdPort() {
+        String before = "main(in, a, audit) { fifo1(in, y) sync(y, a) sync(y, audit) }";
+
+        assertRefused(Bequest.of(before, before.replace(" a,", " c,").replace(" a)", " c)"), "in->y"), "other ports");
+    }
+
+    @Test
+    void tenantsThatShiftAlongNumberedPortsAreRefused() {
+        assertRefused(Bequest.of(numbered("a", "b"), numbered("c", "a", "b"), FIRST), "takes apart");
+        assertRefused(Bequest.of(numbered("a", "b"), numbered("b"), FIRST), "takes apart");
+        assertRefused(Bequest.of(numbered("a", "b"), numbered("b", "a"), SECOND), "takes apart");
+        assertThat(Bequest.of(numbered("a", "b"), numbered("a", "b", "c"), FIRST, SECOND)
+                        .places())
+                .containsOnly(entry(FIRST, FIRST), entry(SECOND, SECOND));
+    }
+
+    @Test
+    void theMainComponentsNamesDoNotOutweighThePorts() {
+        String before = "main(in, a, b) { for i = 1..2 fifo1(in, x[i]) sync(x[1], a) sync(x[2], b) }";
+        String after = "main(in, a, b) { for i = 1..2 fifo1(in, x[i]) sync(x[2], a) sync(x[1], b) }";
+
+        assertThat(Bequest.of(before, after, "in->x[1]").places()).containsOnly(entry("in->x[1]", "in->x[2]"));
+    }
+
+    @Test
+    void aBufferKeepsItsItemsWhenTheChannelsAroundItAreEdited() {
+        String edited = feeds("a", "b").replace("value.to", "value.for").replace("value.body", "value");
+
+        assertThat(Bequest.of(feeds("a", "b"), edited, FIRST, SECOND).places())
+                .containsOnly(entry(FIRST, FIRST), entry(SECOND, SECOND));
+    }
+
+    @Test
+    void aSharedBufferMayGainAReaderOrLoseOne() {
+        String one = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(in, b) }";
+        String both = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(m, b) }";
+
+        assertThat(Bequest.of(one, both, "in->m").places()).containsOnly(entry("in->m", "in->m"));
+        assertThat(Bequest.of(both, one, "in->m").places()).containsOnly(entry("in->m", "in->m"));
+    }
+
+    @Test
+    void anItemPassesEachOldStageOnceWhenAStageIsAddedInFront() {
+        String stage = "stage<e:string>(a, b) { fifo1(a, x) transformer<e>(x, b) }";
+        String before = stage + "main(in, out) { stage<\"value + 1\">(in, m) stage<\"value * 2\">(m, out) }";
+        String after =
+                before.replace("{ stage<\"value + 1\">(in,", "{ stage<\"-value\">(in, k) stage<\"value + 1\">(k,");
+
+        assertThat(Bequest.of(before, after, "in->stage#1/x", "m->stage#2/x").places())
+                .containsOnly(entry("in->stage#1/x", "k->stage#2/x"), entry("m->stage#2/x", "m->stage#3/x"));
+    }
+
+    @Test
+    void lanesToOnePortThatAreAllEditedAreAmbiguous() {
+        String lane = "lane<f:string, t:string>(a, b) { filter<f>(a, x) fifo1(x, y) transformer<t>(y, b) }";
+        String lanes = lane
+                + "main(in, out) { lane<\"value > %d\", \"%<d\">(in, out) lane<\"value < %d\", \"%<d\">(in, out) }";
+
+        assertRefused(
+                Bequest.of(lanes.formatted(1, 2), lanes.formatted(3, 4), "lane#1/x->lane#1/y"), "no clear successor");
+    }
+
+    @Test
+    void aBufferThatNobodyReadsFollowsThePortThatItLetsThrough() {
+        String gate = "gate(a, b) { fifo1(a, x) sync(b, y) sync(y, z) syncdrain(x, z) }";
+        String before = gate + "main(in, p, q) { gate(in, p) gate(in, q) }";
+
+        assertThat(Bequest.of(before, gate + "main(in, p, q) { gate(in, q) gate(in, p) }", "in->gate#1/x")
+                        .places())
+                .containsOnly(entry("in->gate#1/x", "in->gate#2/x"));
+        assertThat(Bequest.of(before, gate + "main(in, r, q) { gate(in, r) gate(in, q) }", "in->gate#1/x")
+                        .inheritance
+                        .losses())
+                .hasSize(1);
+    }
+
+    @Test
+    void aSequencersTurnStaysWithItsPorts() {
+        String before = "main(p[1..3], q[1..3]) { sequencer(p[1..3]) sequencer(q[1..3]) }";
+        String after = "main(p[1..3], q[1..3]) { sequencer(q[1..3]) sequencer(p[1..3]) }";
+
+        for (String buffer : Bequest.holders(Bequest.define(before))) {
+            String other = buffer.contains("sequencer#1")
+                    ? buffer.replace("sequencer#1", "sequencer#2")
+                    : buffer.replace("sequencer#2", "sequencer#1");
+            assertThat(Bequest.of(before, after, buffer).places()).containsOnly(entry(buffer, other));
+        }
+    }
+
+    @Test
+    void aSequencerHasOneTokenAfterItGrowsOrShrinks() {
+        String sequencer = "main(p[1..%d]) { sequencer(p[1..%<d]) }";
+        for (int size : List.of(2, 3, 5, 9)) {
+            for (String buffer : Bequest.holders(Bequest.define(sequencer.formatted(4)))) {
+                Bequest change = Bequest.of(sequencer.formatted(4), sequencer.formatted(size), buffer);
+                long fresh = Bequest.define(sequencer.formatted(size)).plan().parts().stream()
+                        .flatMap(part -> part.buffers().stream())
+                        .distinct()
+                        .filter(each -> !each.initial().isEmpty() && !change.contents.containsKey(each.name()))
+                        .count();
+
+                assertThat(change.places().size() + fresh).isEqualTo(1);
+            }
+        }
+    }
+
+    @Test
+    void deadLettersGoToAnyOfTheNewBuffersForThem() {
+        String text = "main(in, out) { fifo1(in, a) transformer<\"value.x\">(a, b) sync(b, c) sync(c, out) }";
+        Definition spread = Bequest.define(text, new PlacementRule("*", null, null, true));
+        List<String> full = Collections.nCopies(65_536, "letter");
+
+        Bequest change =
+                new Bequest(spread, name -> name.endsWith("dead-letter") ? full : List.of(), Bequest.define(text));
+
+        assertThat(change.inheritance.losses()).isEmpty();
+        assertThat(change.contents).containsOnlyKeys("a->dead-letter");
+        assertThat(change.contents.get("a->dead-letter")).hasSize(4 * 65_536);
+    }
+
+    @Test
+    void itemsAreNotGatheredOnAShardThatCannotHoldThem() {
+        String row = "main(in, out) { fifo<50>(in, a) fifo<50>(a, out) }";
+        Definition spread = Bequest.define(row, new PlacementRule("*", null, null, true));
+        Inheritance gathering =
+                new Bequest(spread, name -> Collections.nCopies(50, name), Bequest.define(row)).inheritance;
+
+        assertThat(gathering.shortages(_ -> new Space(50 << 20, 100 << 20))).isEmpty();
+        assertThat(gathering.shortages(_ -> new Space(50 << 20, 99 << 20)))
+                .singleElement()
+                .asString()
+                .contains("100 MiB would go");
+        assertThat(gathering.shortages(_ -> new Space(1 << 20, 2 << 20)))
+                .as("if the items are one value")
+                .isEmpty();
+    }
+
+    @Test
+    void aWideAndDeepConnectorIsMatchedInLinearTime() {
+        String taps =
+                "main(in, out[1..%d]) { sync(in, x[0]) for i = 1..%<d { fifo1(x[i-1], x[i]) sync(x[i], out[i]) } }";
+        Definition before = Bequest.define(taps.formatted(30_000));
+        Definition after = Bequest.define(taps.formatted(30_001));
+
+        Bequest change = Assertions.assertTimeout(Duration.ofSeconds(60), () -> new Bequest(before, List::of, after));
+
+        assertThat(change.places())
+                .hasSize(30_000)
+                .allSatisfy((item, place) -> assertThat(place).isEqualTo(item));
+    }
+
+    private static String feeds(String... tenants) {
+        return FEED + "main(in, " + String.join(", ", tenants) + ") {"
+                + Stream.of(tenants).map(" feed<\"%s\">(in, %<s)"::formatted).collect(Collectors.joining())
+                + " }";
+    }
+
+    private static String numbered(String... tenants) {
+        return FEED + "main(in, out[1.." + tenants.length + "]) {"
+                + IntStream.range(0, tenants.length)
+                        .mapToObj(index -> " feed<\"%s\">(in, out[%d])".formatted(tenants[index], index + 1))
+                        .collect(Collectors.joining())
+                + " }";
+    }
+
+    private static void assertRefused(Bequest change, String cause) {
+        assertThat(change.inheritance.losses()).singleElement().asString().contains(cause);
+    }
+}
