@@ -56,7 +56,7 @@ final class PutStream {
                 + (refused > 0 ? ", " + refused + " refused" : "")
                 + (unknown > 0 ? ", " + unknown + " unknown" : "")
                 + (numbered != null && numbered.recognised() > 0
-                        ? ", " + numbered.recognised()
+                        ? ", " + Output.count(numbered.recognised(), "line")
                                 + " skipped because an earlier run completed them or reported them refused"
                         : "")
                 + (inputEnded ? "." : ". Nothing after line " + linesSent + " was sent."));

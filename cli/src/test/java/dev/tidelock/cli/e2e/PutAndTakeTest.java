@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidelock.cli.Installation;
 import dev.tidelock.cli.e2e.Cli.Result;
 import dev.tidelock.cli.e2e.Cli.Running;
 import dev.tidelock.client.Payload;
@@ -188,6 +189,22 @@ class PutAndTakeTest {
                 .contains("line 1", "limit");
         assertThat(drain("strict")).isEmpty();
         assertThat(clients("strict")).isEmpty();
+    }
+
+    @Test
+    void anArgumentThatIsNotTextIsNotAltered() throws IOException, InterruptedException {
+        deployQueue("latin");
+        ProcessBuilder shell = new ProcessBuilder(
+                "bash",
+                "-c",
+                "\"$0\" put latin/in $'\"\\xc5rhus\"' --cluster \"$1\"",
+                Installation.launcher().toString(),
+                cluster.addresses());
+        Installation.shareCodeWith(shell);
+        shell.environment().put("LC_ALL", "C.UTF-8");
+        Process put = shell.start();
+        assertThat(new String(put.getErrorStream().readAllBytes(), UTF_8)).contains("not text");
+        assertThat(put.waitFor()).isEqualTo(2);
     }
 
     @Test
