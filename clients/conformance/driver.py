@@ -3,7 +3,7 @@
 A command is one line of JSON with the field `do`, and gets one line back: `{"error": CODE, "message"}` if it failed.
 A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fields, and `seq`.
 
-    connect {cluster, authority, token, connectTimeoutMs}
+    connect {cluster, authority, token, tokenFile?, connectTimeoutMs}: the file is read by a supplier of tokens
     open {session, kind, port, client?, startingAt?, window?, keepOutcomes?}
     put {session, value, timeoutMs?}, take {session, timeoutMs?}, repeat {session, seq, timeoutMs?}: one outcome
     submit {session, values}: starts puts; outcomes: waits for all that were started

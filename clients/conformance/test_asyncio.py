@@ -1,13 +1,15 @@
-"""What only the asyncio client can meet: a caller that is cancelled."""
+"""What only the Python client can meet: a caller that is cancelled, and sessions that rest."""
 
 import asyncio
+import time
 import unittest
 
 import tidelock.aio
+from driver import PATIENCE_SECONDS
 from suite import shared_cluster
 
 
-class Cancelling(unittest.IsolatedAsyncioTestCase):
+class Asyncio(unittest.IsolatedAsyncioTestCase):
     def setUp(self) -> None:
         self.cluster = shared_cluster()
         settings = self.cluster.environment
@@ -31,3 +33,23 @@ class Cancelling(unittest.IsolatedAsyncioTestCase):
             taken.append(await reader.take())
             items = [outcome.item.parse() for outcome in taken if isinstance(outcome, tidelock.Completed)]
             self.assertEqual(items, ["for the cancelled take", "fills the window", "end"])
+
+    async def test_idle_sessions_cost_nothing_and_still_say_done(self) -> None:
+        source, sink = self.cluster.new_queue()
+        async with self.connection as connection:
+            writers = [await connection.writer(source) for _ in range(1_000)]
+            reader = await connection.reader(sink, "resting")
+            await writers[0].put("a")
+            taken = await reader.take()
+            await asyncio.sleep(1)
+            before = time.process_time()
+            await asyncio.sleep(1)
+            self.assertLess(time.process_time() - before, 0.05)
+
+            reader.acknowledge(taken.seq)
+
+            async def see_done() -> None:
+                while (await connection.reader(sink, "resting", keep_outcomes=True)).done_at_open == 0:
+                    await asyncio.sleep(0.1)
+
+            await asyncio.wait_for(see_done(), PATIENCE_SECONDS)

@@ -1,12 +1,15 @@
 """Where a token may travel, and how it is renewed."""
 
+import json
 import queue
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import grpc
-from driver import PATIENCE_SECONDS, Driver
-from suite import Case, for_each_client
+from driver import PATIENCE_SECONDS, Driver, as_json
+from suite import Case, field, for_each_client
 from tidelock import _ports_pb2 as wire
 
 # It reaches a listener on loopback, but is no loopback address.
@@ -33,6 +36,36 @@ class Tokens(Case):
         self.assertEqual(heard_near.get(timeout=PATIENCE_SECONDS), "Bearer secret")
         self.assertIsNone(heard_far.get(timeout=PATIENCE_SECONDS))
 
+    def test_a_session_outlives_its_token_only_while_the_supplier_has_a_good_one(self) -> None:
+        path = self.cluster.folder / "supplied.token"
+        for driver in self.drivers:
+            with self.subTest(driver.language), self.rejects("UNAUTHENTICATED: the token supplier failed"):
+                self.cluster.connect(driver, token="", tokenFile=str(path)).writer("lanes/in[1]")
+
+        first, second = (json.loads(self.cluster.token("--client=*", "--put=*", "--take=*", "--json")) for _ in "12")
+        path.write_text(first["token"] + "\n")
+        queues = [self.cluster.new_queue() for _ in self.drivers]
+        writers = [driver.writer(source) for driver, (source, _) in zip(self.drivers, queues)]
+        readers = [driver.reader(sink) for driver, (_, sink) in zip(self.drivers, queues)]
+        path.write_text(second["token"])
+        self._revoke(first["id"])
+        for writer, reader in zip(writers, readers):
+            self.assertEqual(writer.put("a")["outcome"], "completed")
+            self.assertEqual(reader.call("take")["value"], as_json("a"))
+
+        self._revoke(second["id"])
+        for writer in writers:
+            writer.call("submit", values=[as_json("b")])
+        for driver in self.drivers:
+            with self.subTest(driver.language):
+                self.assertEqual(field("error", driver.call("outcomes")), ["UNAUTHENTICATED"])
+
+    def _revoke(self, token_id: str) -> None:
+        for server in (self.cluster.folder / "tidelock-credentials/servers").iterdir():
+            with (server / "revoked.txt").open("a") as revoked:
+                print(token_id, file=revoked)
+        time.sleep(1.1)  # Servers follow the file within a second.
+
     def _serve(self, answer: wire.Response) -> "tuple[int, queue.Queue[object]]":
         """A stand-in server without TLS. Gives its port, and each stream's authorization header."""
         heard: queue.Queue[object] = queue.Queue()
@@ -45,6 +78,9 @@ class Tokens(Case):
         methods = {"Session": grpc.stream_stream_rpc_method_handler(session)}
         server = grpc.server(ThreadPoolExecutor(), [grpc.method_handlers_generic_handler("tidelock.v1.Ports", methods)])
         port = server.add_insecure_port("127.0.0.1:0")
+        # Where there is IPv6, that is where Java takes 0.0.0.0.
+        with suppress(RuntimeError):
+            server.add_insecure_port(f"[::1]:{port}")
         server.start()
         self.addCleanup(server.stop, None)
         return port, heard

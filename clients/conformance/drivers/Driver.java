@@ -16,6 +16,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,10 +109,22 @@ public final class Driver {
         cluster.close();
         String authority = command.get("authority").asText();
         String token = command.get("token").asText();
-        cluster = Tidelock.connect(ClusterOptions.of(command.get("cluster").asText())
+        ClusterOptions options = ClusterOptions.of(command.get("cluster").asText())
                 .withAuthority(authority.isEmpty() ? null : Path.of(authority))
                 .withToken(token.isEmpty() ? null : token)
-                .withConnectTimeout(millis(command, "connectTimeoutMs")));
+                .withConnectTimeout(millis(command, "connectTimeoutMs"));
+        if (command.has("tokenFile")) {
+            options = options.withTokenSupplier(() -> read(Path.of(command.get("tokenFile").asText())));
+        }
+        cluster = Tidelock.connect(options);
+    }
+
+    private static String read(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Object open(JsonNode command) {

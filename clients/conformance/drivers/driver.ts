@@ -1,6 +1,7 @@
 // Carries out the suite's commands with the TypeScript client. See ../driver.py.
 
 import assert from "node:assert";
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import type { Outcome, Reader, SessionOptions, Taken, Tidelock, Writer } from "tidelock";
 import { connect, Payload, TidelockError } from "tidelock";
@@ -12,6 +13,7 @@ interface Command extends SessionOptions {
   cluster: string;
   authority: string;
   token: string;
+  tokenFile?: string;
   connectTimeoutMs: number;
   session: string;
   kind: "writer" | "reader";
@@ -64,7 +66,9 @@ async function iterate(command: Command, handle: (taken: Taken) => void): Promis
 const commands: Record<string, (command: Command) => unknown> = {
   async connect(command) {
     await cluster?.close();
-    cluster = connect({ ...command, addresses: command.cluster });
+    const { tokenFile } = command;
+    const token = tokenFile === undefined ? command.token : () => readFileSync(tokenFile, "utf8");
+    cluster = connect({ ...command, addresses: command.cluster, token });
   },
   async open(command) {
     assert(cluster);

@@ -6,6 +6,7 @@ import json
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import tidelock
@@ -49,7 +50,7 @@ class Driver:
         self.cluster = (tidelock.connect if self.blocking else tidelock.aio.connect)(
             command["cluster"],
             authority=command["authority"],
-            token=command["token"],
+            token=Path(command["tokenFile"]).read_text if "tokenFile" in command else command["token"],
             connect_timeout=command["connectTimeoutMs"] / 1000,
         )
 

@@ -12,8 +12,8 @@ const SUSPECT_TICKS = 400 / TICK_MS;
 const PING_AGAIN_TICKS = 1_000 / TICK_MS;
 const ABANDON_TICKS = 10_000 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
-/** A port that was open may be missing for a moment while its connector is redeployed. */
-const UNKNOWN_PORT_TICKS = 5_000 / TICK_MS;
+/** A port that was open may be missing for a moment while its connector is redeployed, and a new token be late. */
+const REJECTED_TICKS = 5_000 / TICK_MS;
 /** Operations gather in the session while this many messages are on their way to the socket. */
 const MAX_WRITES = 2;
 
@@ -62,7 +62,7 @@ export class Link {
   #stopped = false;
   #searchTicks = 0;
   #rounds = 0;
-  #unknownPortSince: number | undefined;
+  #rejectedSince: number | undefined;
   #trouble = "no server has answered";
 
   constructor(servers: Servers, open: Open, listener: Listener) {
@@ -132,8 +132,18 @@ export class Link {
     if (this.#stopped || this.#streams.has(address) || this.#asked.has(address) || !this.#servers.mayDial(address)) {
       return false;
     }
-    const stream: Stream = { address, ...this.#servers.call(address), quietTicks: 0, writes: 0, dropped: false };
     this.#asked.add(address);
+    try {
+      this.#openStream(address);
+    } catch (error) {
+      if (!(error instanceof TidelockError)) throw error;
+      this.#endUnlessPassing(address, error);
+    }
+    return true;
+  }
+
+  #openStream(address: string): void {
+    const stream: Stream = { address, ...this.#servers.call(address), quietTicks: 0, writes: 0, dropped: false };
     this.#streams.set(address, stream);
     stream.call.on("data", (response: Response) => this.#onMessage(stream, response));
     // The end of a stream may be reported ahead of its last messages, which say where to go or why to stop.
@@ -142,7 +152,6 @@ export class Link {
       setImmediate(() => this.#onClose(stream, { code: status.OK, details: "the server ended the stream" })),
     );
     stream.call.write({ open: this.#open });
-    return true;
   }
 
   #stayedQuiet(stream: Stream): void {
@@ -188,7 +197,7 @@ export class Link {
       this.#broke(stream, details);
       this.askNext();
     } else {
-      this.#listener.end(new TidelockError(final, details));
+      this.#rejected(stream, new TidelockError(final, details));
     }
   }
 
@@ -199,7 +208,7 @@ export class Link {
     this.#current = stream;
     this.#asked.clear();
     this.#searchTicks = 0;
-    this.#unknownPortSince = undefined;
+    this.#rejectedSince = undefined;
   }
 
   #noteCopies(leader: string, fallbacks: readonly string[]): void {
@@ -210,7 +219,7 @@ export class Link {
 
   #follow(stream: Stream, leader: string, fallbacks: readonly string[]): void {
     this.#drop(stream);
-    this.#unknownPortSince = undefined;
+    this.#rejectedSince = undefined;
     this.#noteCopies(leader, fallbacks);
     if (leader === "") {
       this.#trouble = "the port's shard has no leader";
@@ -221,10 +230,15 @@ export class Link {
 
   #rejected(stream: Stream, error: TidelockError): void {
     this.#drop(stream);
-    this.#trouble = `${stream.address}: ${error.message}`;
-    if (error.code === "NOT_FOUND" && this.#everOpened) {
-      this.#unknownPortSince ??= this.#searchTicks;
-      if (this.#searchTicks - this.#unknownPortSince >= UNKNOWN_PORT_TICKS) this.#listener.end(error);
+    this.#endUnlessPassing(stream.address, error);
+  }
+
+  #endUnlessPassing(address: string, error: TidelockError): void {
+    this.#trouble = `${address}: ${error.message}`;
+    const renewable = error.code === "UNAUTHENTICATED" && typeof this.#servers.settings.token === "function";
+    if ((error.code === "NOT_FOUND" || renewable) && this.#everOpened) {
+      this.#rejectedSince ??= this.#searchTicks;
+      if (this.#searchTicks - this.#rejectedSince >= REJECTED_TICKS) this.#listener.end(error);
     } else if (error.code !== "TOO_MANY") {
       this.#listener.end(error);
     }

@@ -1,6 +1,7 @@
 import { randomUUID, X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { BlockList, isIP } from "node:net";
+import { TidelockError } from "./errors.js";
 
 export const MAX_WINDOW = 32_768;
 
@@ -13,8 +14,8 @@ export interface ClusterOptions {
   addresses?: string | readonly string[] | undefined;
   /** A PEM file with the cluster's authority. It turns TLS on. Default: TIDELOCK_CA. */
   authority?: string | undefined;
-  /** Default: TIDELOCK_TOKEN. */
-  token?: string | undefined;
+  /** A function is called for each new stream, so that a session outlives its token. Default: TIDELOCK_TOKEN. */
+  token?: string | (() => string) | undefined;
   /** How long opening a session looks for a server. An open session never gives up. Default: 10,000. */
   connectTimeoutMs?: number | undefined;
 }
@@ -37,7 +38,7 @@ export interface SessionOptions {
 export class ClusterSettings {
   readonly addresses: readonly string[];
   readonly authorityPem: Buffer | undefined;
-  readonly token: string;
+  readonly token: string | (() => string);
   readonly connectTimeoutMs: number;
 
   constructor(options: ClusterOptions) {
@@ -52,9 +53,9 @@ export class ClusterSettings {
     }
     const authority = options.authority ?? TIDELOCK_CA;
     this.authorityPem = authority ? readAuthority(authority) : undefined;
-    this.token = (options.token ?? TIDELOCK_TOKEN ?? "").trim();
-    if (!/^[!-~]*$/.test(this.token)) throw new RangeError("the token has a space or a character that is not ASCII");
-    const exposed = this.addresses.find((address) => !this.isPrivate(address));
+    const token = options.token ?? TIDELOCK_TOKEN ?? "";
+    this.token = typeof token === "function" ? token : clean(token);
+    const exposed = this.addresses.find((address) => !this.#isPrivate(address));
     if (this.token && exposed) {
       const advice = "set TIDELOCK_CA, or the authority, to the cluster's ca.pem";
       throw new RangeError(`the token would travel to ${exposed} in clear text: ${advice}`);
@@ -62,8 +63,18 @@ export class ClusterSettings {
     this.connectTimeoutMs = options.connectTimeoutMs ?? 10_000;
   }
 
+  /** A server may name any address. One without TLS that is not on loopback is dialled without the token. */
+  tokenFor(address: string): string {
+    if (!this.#isPrivate(address)) return "";
+    try {
+      return typeof this.token === "function" ? clean(this.token()) : this.token;
+    } catch (cause) {
+      throw new TidelockError("UNAUTHENTICATED", `the token supplier failed: ${cause}`);
+    }
+  }
+
   /** Whether nobody on the network can read what is sent there. A name other than localhost may lead anywhere. */
-  isPrivate(address: string): boolean {
+  #isPrivate(address: string): boolean {
     const host = hostOf(address);
     if (this.authorityPem !== undefined || host.toLowerCase() === "localhost") return true;
     return isIP(host) !== 0 && LOOPBACK.check(host, isIP(host) === 6 ? "ipv6" : "ipv4");
@@ -72,6 +83,11 @@ export class ClusterSettings {
 
 export function hostOf(address: string): string {
   return address.slice(0, address.lastIndexOf(":")).replace(/^\[|\]$/g, "");
+}
+
+function clean(token: string): string {
+  if (!/^[!-~]*$/.test(token.trim())) throw new RangeError("the token has a space or a character that is not ASCII");
+  return token.trim();
 }
 
 function readAuthority(path: string): Buffer {

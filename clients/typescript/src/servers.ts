@@ -102,15 +102,14 @@ export class Servers {
   }
 
   call(address: string): { channel: Client; call: Call } {
-    const { authorityPem, token } = this.settings;
+    const token = this.settings.tokenFor(address);
     let channel = this.#channels.get(address);
     if (channel === undefined) {
-      channel = dial(address, authorityPem);
+      channel = dial(address, this.settings.authorityPem);
       this.#channels.set(address, channel);
     }
     const headers = new Metadata();
-    // A server may name any address. One without TLS that is not on loopback is dialled without the token.
-    if (token && this.settings.isPrivate(address)) headers.set("authorization", `Bearer ${token}`);
+    if (token) headers.set("authorization", `Bearer ${token}`);
     return { channel, call: channel.makeBidiStreamRequest("/tidelock.v1.Ports/Session", encode, decode, headers) };
   }
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar, cast
 
-from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions
+from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter
 from tidelock._threads import NETWORK, Pending
 from tidelock._values import Completed, Outcome, Refused
@@ -140,12 +140,15 @@ def connect(
     addresses: str | Sequence[str] | None = None,
     *,
     authority: str | Path | None = None,
-    token: str | None = None,
+    token: Token | None = None,
     connect_timeout: float = CONNECT_TIMEOUT_SECONDS,
 ) -> Tidelock:
     """Describes a cluster; nothing is dialled yet.
 
     `addresses` is HOST:PORT of some servers, `authority` a PEM file that turns TLS on, and `token` the credentials.
     They default to TIDELOCK_CLUSTER, TIDELOCK_CA and TIDELOCK_TOKEN. `connect_timeout` bounds opening a session.
+
+    If `token` is a function, a session outlives its token. It is called for each new stream, on the network thread, so
+    it must return at once.
     """
     return Tidelock(Connection(ClusterOptions(addresses, authority, token, connect_timeout)))

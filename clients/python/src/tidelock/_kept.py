@@ -4,8 +4,9 @@ import asyncio
 
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code, TidelockError
-from tidelock._link import TICK_SECONDS, Link, ticks
+from tidelock._link import Link
 from tidelock._session import Session
+from tidelock._ticker import TICK_SECONDS, ticks
 from tidelock._values import Completed, Refused
 
 
@@ -39,6 +40,9 @@ class KeptPuts:
         self._unanswered = opened.next_seq - opened.done - 1
         self._request = wire.Request(recall=wire.Recall(first_seq=opened.done + 1, count=self._unanswered))
         self._link.wake()
+
+    def on_lost(self) -> None:
+        """`read` ticks until the end anyway."""
 
     def next_request(self) -> wire.Request | None:
         request, self._request = self._request, None

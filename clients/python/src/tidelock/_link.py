@@ -14,13 +14,7 @@ import grpc
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code, TidelockError, from_wire
 from tidelock._servers import Servers
-
-TICK_SECONDS = 0.025
-
-
-def ticks(seconds: float) -> int:
-    return round(seconds / TICK_SECONDS)
-
+from tidelock._ticker import ticks
 
 _BRIEF_TICKS = ticks(0.05)
 _PING_TICKS = ticks(0.2)
@@ -29,8 +23,8 @@ _SUSPECT_TICKS = ticks(0.4)
 _PING_AGAIN_TICKS = ticks(1)
 _ABANDON_TICKS = ticks(10)
 _EAGER_SEARCH_TICKS = ticks(2)
-# A port that was open may be missing for a moment while its connector is redeployed.
-_UNKNOWN_PORT_TICKS = ticks(5)
+# A port that was open may be missing for a moment while its connector is redeployed, and a new token be late.
+_REJECTED_TICKS = ticks(5)
 
 _FINAL_STATUSES = {
     grpc.StatusCode.UNAUTHENTICATED: Code.UNAUTHENTICATED,
@@ -48,6 +42,9 @@ class Listener(Protocol):
     def on_response(self, response: wire.Response) -> None:
         """The open stream has answers."""
 
+    def on_lost(self) -> None:
+        """The open stream has gone, and the link needs ticks to find another."""
+
     def next_request(self) -> wire.Request | None:
         """The stream can carry another message."""
 
@@ -57,6 +54,7 @@ class Listener(Protocol):
 
 class _Stream:
     def __init__(self, link: "Link", servers: Servers, address: str, opening: wire.Open) -> None:
+        token = servers.options.token_for(address)
         self.address = address
         self.channel = servers.channel(address)
         self.quiet_ticks = 0
@@ -64,7 +62,7 @@ class _Stream:
         self.wake = asyncio.Event()
         self._link = link
         self._ping_wanted = False
-        self._call = self.channel.call()
+        self._call = self.channel.call(token)
         self._tasks = [servers.spawn(self._read()), servers.spawn(self._write(wire.Request(open=opening)))]
 
     def ping(self) -> None:
@@ -117,7 +115,7 @@ class Link:
         self._stopped = False
         self._search_ticks = 0
         self._rounds = 0
-        self._unknown_port_since: int | None = None
+        self._rejected_since: int | None = None
         self._trouble = "no server has answered"
 
     def wake(self) -> None:
@@ -131,6 +129,10 @@ class Link:
         if stream is None:
             return self._trouble
         return f"{stream.address} {'has not settled it' if stream.quiet_ticks < _SUSPECT_TICKS else 'is silent'}"
+
+    def is_calm(self) -> bool:
+        """Whether ticks that expect no answers would do nothing."""
+        return self._current is not None and self._current.quiet_ticks < _PING_TICKS
 
     def tick(self, expects_answers: bool) -> None:
         stream = self._current
@@ -194,7 +196,7 @@ class Link:
             self._broke(stream, cause)
             self.ask_next()
         else:
-            self._listener.end(TidelockError(final, cause))
+            self._rejected(stream, TidelockError(final, cause))
 
     def _stayed_quiet(self, stream: _Stream) -> None:
         stream.quiet_ticks += 1
@@ -214,7 +216,10 @@ class Link:
         if self._stopped or address in self._streams or address in self._asked or not self._servers.may_dial(address):
             return False
         self._asked.add(address)
-        self._streams[address] = _Stream(self, self._servers, address, self._opening)
+        try:
+            self._streams[address] = _Stream(self, self._servers, address, self._opening)
+        except TidelockError as no_token:
+            self._end_unless_passing(address, no_token)
         return True
 
     def _settle_on(self, stream: _Stream) -> None:
@@ -222,7 +227,7 @@ class Link:
         self._current = stream
         self._asked.clear()
         self._search_ticks = 0
-        self._unknown_port_since = None
+        self._rejected_since = None
 
     def _note_copies(self, leader: str, fallbacks: Sequence[str]) -> None:
         named = [address for address in dict.fromkeys([*fallbacks, leader]) if address]
@@ -232,7 +237,7 @@ class Link:
 
     def _follow(self, stream: _Stream, redirect: wire.Redirect) -> None:
         self._drop(stream)
-        self._unknown_port_since = None
+        self._rejected_since = None
         self._note_copies(redirect.leader, redirect.fallbacks)
         if not redirect.leader:
             self._trouble = "the port's shard has no leader"
@@ -241,11 +246,15 @@ class Link:
 
     def _rejected(self, stream: _Stream, error: TidelockError) -> None:
         self._drop(stream)
-        self._trouble = f"{stream.address}: {error}"
-        if error.code is Code.NOT_FOUND and self._ever_opened:
-            if self._unknown_port_since is None:
-                self._unknown_port_since = self._search_ticks
-            if self._search_ticks - self._unknown_port_since >= _UNKNOWN_PORT_TICKS:
+        self._end_unless_passing(stream.address, error)
+
+    def _end_unless_passing(self, address: str, error: TidelockError) -> None:
+        self._trouble = f"{address}: {error}"
+        renewable = error.code is Code.UNAUTHENTICATED and callable(self._servers.options.token)
+        if (error.code is Code.NOT_FOUND or renewable) and self._ever_opened:
+            if self._rejected_since is None:
+                self._rejected_since = self._search_ticks
+            if self._search_ticks - self._rejected_since >= _REJECTED_TICKS:
                 self._listener.end(error)
         elif error.code is not Code.TOO_MANY:
             self._listener.end(error)
@@ -270,3 +279,4 @@ class Link:
             self._servers.leave(stream.channel)
             if stream is self._current:
                 self._current = None
+                self._listener.on_lost()

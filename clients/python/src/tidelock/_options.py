@@ -5,16 +5,20 @@ import os
 import re
 import ssl
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
+
+from tidelock._errors import Code, TidelockError
 
 MAX_WINDOW = 32_768
 CONNECT_TIMEOUT_SECONDS = 10.0
 
+Token = str | Callable[[], str]
+
 
 class ClusterOptions:
     def __init__(
-        self, addresses: str | Sequence[str] | None, authority: str | Path | None, token: str | None, timeout: float
+        self, addresses: str | Sequence[str] | None, authority: str | Path | None, token: Token | None, timeout: float
     ) -> None:
         if addresses is None:
             addresses = os.environ.get("TIDELOCK_CLUSTER") or "127.0.0.1:7400"
@@ -28,16 +32,24 @@ class ClusterOptions:
                 raise ValueError(f"'{address}' is not HOST:PORT")
         authority = os.environ.get("TIDELOCK_CA") if authority is None else authority
         self.authority_pem = _read_authority(Path(authority)) if authority else None
-        self.token = (os.environ.get("TIDELOCK_TOKEN", "") if token is None else token).strip()
-        if not re.fullmatch("[!-~]*", self.token):
-            raise ValueError("the token has a space or a character that is not ASCII")
+        token = os.environ.get("TIDELOCK_TOKEN", "") if token is None else token
+        self.token: Token = _clean(token) if isinstance(token, str) else token
         for address in self.addresses:
-            if self.token and not self.is_private(address):
+            if self.token and not self._is_private(address):
                 advice = "set TIDELOCK_CA, or the authority, to the cluster's ca.pem"
                 raise ValueError(f"the token would travel to {address} in clear text: {advice}")
         self.connect_timeout = timeout
 
-    def is_private(self, address: str) -> bool:
+    def token_for(self, address: str) -> str:
+        """A server may name any address. One without TLS that is not on loopback is dialled without the token."""
+        if not self.token or not self._is_private(address):
+            return ""
+        try:
+            return self.token if isinstance(self.token, str) else _clean(self.token())
+        except Exception as error:
+            raise TidelockError(Code.UNAUTHENTICATED, f"the token supplier failed: {error!r}") from error
+
+    def _is_private(self, address: str) -> bool:
         """Whether nobody on the network can read what is sent there. A name other than localhost may lead anywhere."""
         host = address.rpartition(":")[0].removeprefix("[").removesuffix("]")
         if self.authority_pem is not None or host.lower() == "localhost":
@@ -46,6 +58,12 @@ class ClusterOptions:
             return ipaddress.ip_address(host).is_loopback
         except ValueError:
             return False
+
+
+def _clean(token: str) -> str:
+    if not re.fullmatch("[!-~]*", token.strip()):
+        raise ValueError("the token has a space or a character that is not ASCII")
+    return token.strip()
 
 
 def _read_authority(path: Path) -> bytes:

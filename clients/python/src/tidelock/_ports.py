@@ -28,14 +28,15 @@ class Connection:
 
     def __init__(self, options: ClusterOptions) -> None:
         self._servers = Servers(options)
-        self._sessions: list[Session] = []
+        self._sessions: set[Session] = set()
         self._closed = False
 
     async def open(self, port: str, options: SessionOptions, puts: bool) -> Session:
         if self._closed:
             raise TidelockError(Code.CLOSED, "the connection is closed")
-        session = Session(self._servers, port, options, puts)
-        self._sessions = [other for other in self._sessions if other.failure is None] + [session]
+        session = Session(self._servers, port, options, puts, self._sessions.discard)
+        if session.failure is None:
+            self._sessions.add(session)
         try:
             await session.opened.wait()
         except asyncio.CancelledError:

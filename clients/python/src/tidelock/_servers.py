@@ -9,6 +9,7 @@ import grpc
 
 from tidelock import _ports_pb2 as wire
 from tidelock._options import ClusterOptions
+from tidelock._ticker import Ticker
 
 _REDIAL_SECONDS = 0.25
 _CHANNEL_OPTIONS = (
@@ -34,21 +35,19 @@ class Channel:
             self.grpc = grpc.aio.secure_channel(target, credentials, _CHANNEL_OPTIONS)
         self.address = address
         self.streams = 0
-        # A server may name any address. One without TLS that is not on loopback is dialled without the token.
-        shows_token = options.token and options.is_private(address)
-        self._metadata = (("authorization", f"Bearer {options.token}"),) if shows_token else ()
         self._session = self.grpc.stream_stream(
             "/tidelock.v1.Ports/Session", wire.Request.SerializeToString, wire.Response.FromString
         )
 
-    def call(self) -> Any:
+    def call(self, token: str) -> Any:
         self.streams += 1
-        return self._session(metadata=self._metadata)
+        return self._session(metadata=(("authorization", f"Bearer {token}"),) if token else ())
 
 
 class Servers:
     def __init__(self, options: ClusterOptions) -> None:
         self.options = options
+        self.ticker = Ticker()
         self._known = dict.fromkeys(options.addresses)
         self._channels: dict[str, Channel] = {}
         self._troubled_at: dict[str, float] = {}

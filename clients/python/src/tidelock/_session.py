@@ -14,10 +14,11 @@ from tidelock import _ports_pb2 as wire
 from tidelock._answers import Answers
 from tidelock._done import Done
 from tidelock._errors import Code, TidelockError
-from tidelock._link import TICK_SECONDS, Link, ticks
+from tidelock._link import Link
 from tidelock._options import SessionOptions
 from tidelock._pacer import Pacer
 from tidelock._servers import Servers
+from tidelock._ticker import TICK_SECONDS, ticks
 from tidelock._window import GRACE_SECONDS, NEVER, Operation, Promise, Window
 
 _LAZY_DONE_TICKS = ticks(0.5)
@@ -27,7 +28,10 @@ _MAX_BACK_OFF_TICKS = ticks(0.2)
 
 
 class Session:
-    def __init__(self, servers: Servers, port: str, options: SessionOptions, puts: bool) -> None:
+    def __init__(
+        self, servers: Servers, port: str, options: SessionOptions, puts: bool, on_end: Callable[["Session"], None]
+    ) -> None:
+        self._on_end = on_end
         self.port = port
         self.options = options
         self.lock = threading.RLock()
@@ -51,8 +55,10 @@ class Session:
         self._pacer = Pacer()
         self._flush_due = self._cancel_wanted = self._forget_sent = False
         self._link = Link(servers, wire.Open(port=port, client=options.client, resume=options.resume), self)
+        # An idle session gets no ticks, so that it costs nothing.
+        self._ticking = True
+        servers.ticker.add(self._tick)
         self._link.ask_next()
-        self._timer = self._loop.call_later(TICK_SECONDS, self._tick)
 
     def require_open(self) -> None:
         if self.closing_since is not None:
@@ -69,6 +75,7 @@ class Session:
             if self._backlog or self.window.room() <= 0:
                 admission = new_promise()
                 self._backlog.append((operation, admission))
+                self._keep_ticking()
                 return admission
             self.window.add(operation)
             if not self._flush_due:
@@ -97,6 +104,7 @@ class Session:
             if operation is None or not operation.reported:
                 raise ValueError(f"take {seq} on {self.port} has not been answered")
             self.window.release(seq)
+            self._keep_ticking()
             if self._backlog or self.closing_since is not None or self._done.is_urgent():
                 self.flush()
 
@@ -134,6 +142,7 @@ class Session:
         """Has the loop send what is unsent and keep the promises that are due. Needs the lock."""
         if not self._flush_due:
             self._flush_due = True
+            self._keep_ticking()
             self._loop.call_soon_threadsafe(self._flush)
 
     def on_opened(self, opened: wire.Opened) -> None:
@@ -159,6 +168,7 @@ class Session:
     def on_response(self, response: wire.Response) -> None:
         try:
             with self.lock:
+                self._keep_ticking()
                 self._apply(response)
                 self._admit()
                 self.on_progress()
@@ -167,6 +177,10 @@ class Session:
         except TidelockError as error:
             self.end(error)
         self._deliver()
+
+    def on_lost(self) -> None:
+        with self.lock:
+            self._keep_ticking()
 
     def next_request(self) -> wire.Request | None:
         with self.lock:
@@ -199,11 +213,11 @@ class Session:
             self._refuse_backlog(NEVER, error)
             self.answers.news += [(promise, error) for _, promise in self._done.waiters]
             self.on_progress()
-        self._timer.cancel()
         self._link.stop()
         self._deliver()
         self.opened.set()
         self.ended.set()
+        self._on_end(self)
 
     def _apply(self, response: wire.Response) -> None:
         now = time.monotonic()
@@ -245,9 +259,22 @@ class Session:
         if self.closing_since is not None and (settled or not self.opened.is_set()):
             self.end(self._closed())
 
+    def _keep_ticking(self) -> None:
+        """Needs the lock."""
+        if not self._ticking and self.failure is None:
+            self._ticking = True
+            self._loop.call_soon_threadsafe(self.servers.ticker.add, self._tick)
+
+    def _is_idle(self) -> bool:
+        busy = self._flush_due or self._has_timeouts or self.window.unsettled > 0 or self.closing_since is not None
+        return not (busy or self._done.waiters or self._done.is_unsent()) and self._link.is_calm()
+
     def _tick(self) -> None:
-        self._timer = self._loop.call_later(TICK_SECONDS, self._tick)
         with self.lock:
+            if self.failure is not None or self._is_idle():
+                self._ticking = False
+                self.servers.ticker.remove(self._tick)
+                return
             self._ticks += 1
             if self._has_timeouts and self._ticks % _EXPIRY_TICKS == 0:
                 now = time.monotonic()

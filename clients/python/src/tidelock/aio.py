@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar, cast
 
-from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions
+from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter
 from tidelock._values import Completed, Outcome, Refused
 from tidelock._window import Operation, Promise
@@ -136,7 +136,7 @@ def connect(
     addresses: str | Sequence[str] | None = None,
     *,
     authority: str | Path | None = None,
-    token: str | None = None,
+    token: Token | None = None,
     connect_timeout: float = CONNECT_TIMEOUT_SECONDS,
 ) -> Tidelock:
     """See `tidelock.connect`."""

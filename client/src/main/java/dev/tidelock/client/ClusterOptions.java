@@ -1,6 +1,5 @@
 package dev.tidelock.client;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param addresses {@code HOST:PORT} of some of its servers
  * @param authority a PEM file with the certificate that signed the servers' own, or null to connect without TLS
+ * @param tokenSupplier gives the token for each new stream or call, in place of a fixed one
  * @param connectTimeout how long opening a session or an admin call looks for a server that answers. An open session
  *     never gives up.
  */
@@ -22,16 +23,13 @@ public record ClusterOptions(
         List<String> addresses,
         @Nullable Path authority,
         @Nullable String token,
+        @Nullable Supplier<String> tokenSupplier,
         Duration connectTimeout) {
     public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
 
     public ClusterOptions {
         addresses = List.copyOf(addresses);
-        // gRPC drops a header that has a line end, and logs its bytes.
-        token = token == null ? null : token.strip();
-        if (token != null && !CharMatcher.inRange('!', '~').matchesAllOf(token)) {
-            throw new IllegalArgumentException("the token has a space or a character that is not ASCII");
-        }
+        token = token == null ? null : Tokens.clean(token);
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("a cluster needs at least one address, as HOST:PORT");
         }
@@ -49,7 +47,7 @@ public record ClusterOptions(
 
     /** Takes {@code HOST:PORT[,HOST:PORT...]}. */
     public static ClusterOptions of(String addresses) {
-        return new ClusterOptions(split(addresses), null, null, Duration.ofSeconds(10));
+        return new ClusterOptions(split(addresses), null, null, null, Duration.ofSeconds(10));
     }
 
     /** Reads {@code TIDELOCK_CLUSTER}, {@code TIDELOCK_CA} and {@code TIDELOCK_TOKEN}. */
@@ -70,19 +68,24 @@ public record ClusterOptions(
     }
 
     public ClusterOptions withAddresses(List<String> addresses) {
-        return new ClusterOptions(addresses, authority, token, connectTimeout);
+        return new ClusterOptions(addresses, authority, token, tokenSupplier, connectTimeout);
     }
 
     public ClusterOptions withAuthority(@Nullable Path authority) {
-        return new ClusterOptions(addresses, authority, token, connectTimeout);
+        return new ClusterOptions(addresses, authority, token, tokenSupplier, connectTimeout);
     }
 
     public ClusterOptions withToken(@Nullable String token) {
-        return new ClusterOptions(addresses, authority, token, connectTimeout);
+        return new ClusterOptions(addresses, authority, token, null, connectTimeout);
+    }
+
+    /** With a supplier, a session outlives its token. The supplier runs on a pool thread, and should cache. */
+    public ClusterOptions withTokenSupplier(Supplier<String> supplier) {
+        return new ClusterOptions(addresses, authority, null, supplier, connectTimeout);
     }
 
     public ClusterOptions withConnectTimeout(Duration connectTimeout) {
-        return new ClusterOptions(addresses, authority, token, connectTimeout);
+        return new ClusterOptions(addresses, authority, token, tokenSupplier, connectTimeout);
     }
 
     /** Leaves the token out, so that it stays out of logs. */

@@ -52,8 +52,8 @@ final class Link {
     private static final int EAGER_SEARCH_TICKS = Loop.ticks(2_000);
     private static final int FIRST_STRAY_TICKS = Loop.ticks(1_000);
     private static final int LONGEST_STRAY_TICKS = Loop.ticks(5_000);
-    /** A port that was open may be missing for a moment while its connector is redeployed. */
-    private static final int UNKNOWN_PORT_TICKS = Loop.ticks(5_000);
+    /** A port that was open may be missing for a moment while its connector is redeployed, and a new token be late. */
+    private static final int REJECTED_TICKS = Loop.ticks(5_000);
 
     private static final Request PING = Request.newBuilder().setPing(true).build();
 
@@ -72,7 +72,7 @@ final class Link {
     private int rounds;
     private int strays;
     private int strayAtTick = FIRST_STRAY_TICKS;
-    private int unknownPortSinceTick = -1;
+    private int rejectedSinceTick = -1;
     private String trouble = "no server has answered";
 
     Link(Servers servers, Open open, Listener listener) {
@@ -196,7 +196,7 @@ final class Link {
         searchTicks = 0;
         strays = 0;
         strayAtTick = FIRST_STRAY_TICKS;
-        unknownPortSinceTick = -1;
+        rejectedSinceTick = -1;
     }
 
     private void noteCopies(String leader, List<String> fallbacks) {
@@ -276,7 +276,7 @@ final class Link {
                 return;
             }
             switch (status.getCode()) {
-                case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT -> fail(TidelockException.of(status));
+                case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT -> rejected(TidelockException.of(status));
                 default -> {
                     broke(TidelockException.describe(status));
                     askNext();
@@ -324,7 +324,7 @@ final class Link {
 
         private void follow(Redirect redirect) {
             drop();
-            unknownPortSinceTick = -1;
+            rejectedSinceTick = -1;
             noteCopies(redirect.getLeader(), redirect.getFallbacksList());
             if (redirect.getLeader().isEmpty()) {
                 trouble = "the port's shard has no leader";
@@ -339,11 +339,13 @@ final class Link {
         private void rejected(TidelockException error) {
             drop();
             trouble = address + ": " + error.getMessage();
-            if (error.code() == Code.NOT_FOUND && everOpened) {
-                if (unknownPortSinceTick < 0) {
-                    unknownPortSinceTick = searchTicks;
+            boolean renewable =
+                    error.code() == Code.UNAUTHENTICATED && servers.options().tokenSupplier() != null;
+            if ((error.code() == Code.NOT_FOUND || renewable) && everOpened) {
+                if (rejectedSinceTick < 0) {
+                    rejectedSinceTick = searchTicks;
                 }
-                if (searchTicks - unknownPortSinceTick >= UNKNOWN_PORT_TICKS) {
+                if (searchTicks - rejectedSinceTick >= REJECTED_TICKS) {
                     fail(error);
                 }
             } else if (error.code() != Code.TOO_MANY) {

@@ -3,10 +3,8 @@ package dev.tidelock.client;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
-import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The servers that one connection knows of, its channels to them, and which of them have been failing. */
 final class Servers {
-    private static final Metadata.Key<String> AUTHORIZATION =
-            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final int MAX_MESSAGE_BYTES = 256 << 20;
     private static final int FLOW_WINDOW_BYTES = 8 << 20;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -34,6 +30,7 @@ final class Servers {
     private final ClusterOptions options;
     private final Loop loop;
     private final @Nullable SslContext tls;
+    private final @Nullable Tokens tokens;
     private final CopyOnWriteArrayList<String> known;
 
     // Owned by the loop.
@@ -44,9 +41,10 @@ final class Servers {
         this.options = options;
         this.loop = loop;
         this.tls = options.authority() == null ? null : trusting(options.authority());
+        this.tokens = Tokens.of(options);
         this.known = new CopyOnWriteArrayList<>(options.addresses());
         for (String address : known) {
-            if (options.token() != null && !isPrivate(address)) {
+            if (tokens != null && !isPrivate(address)) {
                 throw new TidelockException(
                         TidelockException.Code.BAD_REQUEST,
                         "the token would travel to " + address + " in clear text: set TIDELOCK_CA, or the authority,"
@@ -143,14 +141,12 @@ final class Servers {
                 .flowControlWindow(FLOW_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES);
         // A server may name any address. One without TLS that is not on loopback is dialled without the token.
-        if (options.token() != null && isPrivate(address)) {
+        if (tokens != null && isPrivate(address)) {
             if (tls == null) {
                 // A proxy could be on another machine.
                 builder.proxyDetector(target -> null);
             }
-            Metadata headers = new Metadata();
-            headers.put(AUTHORIZATION, "Bearer " + options.token());
-            builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+            builder.intercept(tokens);
         }
         return tls == null ? builder.usePlaintext() : builder.sslContext(tls);
     }
