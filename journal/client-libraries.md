@@ -65,3 +65,16 @@ that is behind skipped the gap (ae774b1). Those runs were noisy.
 Opening a reader at the ledger's last `seq` plus one looks right, but a refused take (a timeout, or closing) uses up a `seq` and lets `done`
 pass it, so that start would be `GONE`. The example resumes where the cluster says, and skips what the ledger has. For the same reason the
 writer and the service, which map numbers to lines and to takes, set no timeouts and do not close while anything waits.
+
+## Many Python sessions
+
+Each session had a 25 ms timer of its own, so every open session slowed the opening of the next. Now a connection has one timer, and a session
+leaves it while it has nothing to watch. Sessions with operations waiting still tick and ping.
+
+| Sessions, opened one by one | CPU a session at 376c3e8, ms | With one timer |
+|--:|--:|--:|
+| 100 | 2.9 | 2.7 |
+| 1,200 | 5.5 | 2.5 |
+| 3,000 | not run | 2.6 |
+
+One run each, against three local servers, at a load average of 80 on 32 cores.

@@ -27,3 +27,14 @@ for a token is ASCII that starts with `e`, and for a certificate DER that starts
 Requiring a JSON content type of everyone would stop pages, but also a plain `curl -d`. Browsers send `Origin` with every
 POST and programs do not, so the content type is required only with it. `Origin` alone does not stop DNS rebinding, where
 the page is the same origin; the `Host` check does.
+
+## A faulty `revoked.txt`
+
+A line with no id was passed over, so a typing error left a lost token working. A running server could keep the last good list and log an
+error, but the operator would still believe that the token is revoked. It cannot know which token was meant, so it accepts none. It answers 503
+and not 401, because the clients wait through 503: a typing error then costs a pause and no sessions.
+
+## Clear text
+
+A given address that would expose the token is an error, since the user most likely forgot `TIDELOCK_CA`. A learnt one is dialled without the
+token, since a loopback cluster may advertise its machine's name and needs none. Names are not resolved for the check: the answer could differ at the dial.
