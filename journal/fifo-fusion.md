@@ -34,5 +34,5 @@ Fusing removes only schedules in which a move is late, such as a `lossy` losing 
 
 ## Cost
 
-A buffer is named after its end nodes. Tapping a chain in the middle makes two buffers with new names, so that change can be deployed only
-while the chain is empty.
+Tapping a chain in the middle makes two buffers, and only one can [inherit the items](redeploy-matching.md). So that change can be deployed
+only while they fit there.

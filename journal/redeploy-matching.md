@@ -54,7 +54,8 @@ On a shared 32-core machine, with three servers of 1,500 MB, a full buffer of 13
 start included. 080e06c refused above 64 MiB.
 
 Without any limit, gathering many full shards on one would kill its servers at every start. So a shard inherits up to three times its
-budget, which covers a cluster of three, and more is refused.
+budget, which covers a cluster of three, and more is refused. Three full shards of 90 such items each, with heaps of 1 GB, were gathered on one in
+11.4 s, moved on in 9.5 s and spread again in 6.7 s, and no server died (f95acdf).
 
 ## What an undeploy leaves
 
