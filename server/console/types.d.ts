@@ -1,6 +1,7 @@
 // The admin API's replies, as docs/api.md describes them, and the console's picture of a connector.
 
 interface Status {
+  answeredBy: string;
   servers: ServerStatus[];
   underReplicated: number;
   unavailable: number;
@@ -14,6 +15,7 @@ interface ServerStatus {
   site: string;
   machine: string;
   address: string;
+  http: string;
   up: boolean;
   state: string;
 }
@@ -29,7 +31,7 @@ interface ConnectorStatus {
   name: string;
   state: string;
   ports: { name: string; operation: string }[];
-  fragments: { server: string | null }[];
+  fragments: { server: string | null; copies: string[] }[];
   buffers: { name: string; fill: number | null; capacity: number }[];
 }
 
@@ -38,6 +40,7 @@ interface Description {
   connector: { nodes: string[]; ports: { name: string; node: number; operation: string }[]; channels: Channel[] };
   nodes: { name: string; region: number; shard: number; server: string | null }[];
   ends: End[];
+  unreachable: string[];
 }
 
 interface Channel {
@@ -55,21 +58,31 @@ interface End {
   capacity: number;
 }
 
+/** A row of the panel. `waiting` is null if the end's shard did not answer. */
+interface Listed {
+  kind: string;
+  name: string;
+  waiting: number | null;
+  capacity: number;
+  perSecond: number;
+}
+
 interface Explanation {
   causes: { kind: string; name: string; server: string | null; text: string }[];
 }
 
 interface Inspection {
   buffers: BufferContent[];
-  deadLetters: BufferContent | null;
+  deadLetters: BufferContent;
   ports: { name: string; clients: { client: string; done: number; nextSeq: number; waiting: number }[] }[];
   unreachable: string[];
 }
 
 interface BufferContent {
   name: string;
-  fill: number;
-  items: { value: unknown }[];
+  fill: number | null;
+  capacity: number;
+  items: { value: string; opaque?: boolean }[];
 }
 
 interface Step {
@@ -92,7 +105,7 @@ interface Activity {
   fed: Set<number>;
   /** By channel index. */
   flowing: Uint8Array;
-  /** By channel index: the items in a fifo. */
+  /** By channel index: the items in a fifo, or NaN if that is not known. */
   fill: Float64Array;
 }
 
@@ -144,10 +157,7 @@ interface Camera {
 
 interface View {
   element: HTMLElement;
-  update(status: Status): void;
+  /** `old` says that the server has not answered since. */
+  update(status: Status, old: boolean): void;
   close(): void;
-}
-
-interface JSON {
-  rawJSON?(text: string): unknown;
 }

@@ -13,6 +13,7 @@ function routed(flowed) {
   return {
     name: "routed",
     nodes: [],
+    unreachable: [],
     connector: {
       nodes: ["in", "left", "right", "a", "b", "between", "late"],
       ports: [

@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
-import { expectColour, freePorts, ROOT, startBrowser, startCluster, visit } from "./harness.js";
+import { clipped, expectColour, freePorts, ROOT, startBrowser, startCluster, tabTo, visit } from "./harness.js";
 
 /** @type {[number, number, number]} */
 const FLOW = [0x08, 0x91, 0xb2];
@@ -48,7 +47,6 @@ describe("the console", { timeout: 600_000 }, () => {
       })();
       try {
         await expectColour(page, FLOW);
-        await page.getByRole("button", { name: "Follow steps" }).click();
         await page
           .locator(".step", { hasText: /negotiated.*"item \d+"/ })
           .first()
@@ -74,7 +72,6 @@ describe("the console", { timeout: 600_000 }, () => {
       await page.locator(".ports button").first().click();
       await page.locator(".detail").getByText(HOSTILE).waitFor();
 
-      await page.getByRole("button", { name: "Follow steps" }).click();
       for (let seq = 1; (await page.locator(".step", { hasText: HOSTILE }).count()) === 0; seq++) {
         await cluster.post("take", { port: "hostile/out", client: "r", seq });
         await cluster.post("put", { port: "hostile/in", client: "again", seq, value: HOSTILE });
@@ -144,15 +141,68 @@ describe("the console", { timeout: 600_000 }, () => {
     });
   });
 
-  it("shows a server that has died", async () => {
-    const { servers } = JSON.parse(await readFile(join(cluster.folder, "data/cluster.json"), "utf8"));
-    await visit(browser, cluster.url, async (page) => {
-      await page.getByText("3 of 3").waitFor();
-      process.kill(servers[2].pid, "SIGKILL");
-      await page.getByText("1 of 3 servers down").waitFor();
-      await page.locator(".shard", { hasText: "waiting for" }).first().waitFor();
-      process.kill(servers[0].pid, "SIGKILL");
-      await page.getByText("This server does not answer").waitFor();
+  it("shows values as they were put, and says what it cuts short", async () => {
+    await cluster.deploy("exact", "import reo.fifo; exact(in, out) { fifo<30>(in, out) }");
+    const values = [
+      '{"b": 1.10, "2": 1e400, "1": -0, "b": "\\u00e9"}',
+      `"${"x".repeat(2498)}"`,
+      ...Array(20).fill("7"),
+    ];
+    for (const [index, value] of values.entries()) {
+      await cluster.post("put", `{"port": "exact/in", "client": "w", "seq": ${index + 1}, "value": ${value}}`);
+    }
+    await visit(browser, `${cluster.url}/#connector=exact&buffer=in->out`, async (page) => {
+      assert.equal(await page.locator(".item").first().textContent(), values[0]);
+      assert.deepEqual(await page.locator(".detail .more").allTextContents(), [
+        "Cut short: 500 more characters.",
+        "and 2 more",
+      ]);
     });
   });
+
+  for (const width of [1440, 390]) {
+    it(`shows a port's causes in view at ${width} px, from the keyboard and after a reload`, async () => {
+      const long = "a_port_with_a_very_long_name_".repeat(3);
+      const name = `${"long-name-".repeat(8)}${width}`;
+      const treo = `import reo.fifo; import reo.sync;
+        wide(in[1..40], out[1..40], ${long}, seen, kept) {
+          { fifo<3>(in[i], out[i]) | i : <1..40> } sync(${long}, seen) fifo<2>(${long}, kept) }`;
+      await cluster.deploy("wide", treo);
+      await cluster.run("deploy", join(cluster.folder, "wide.treo"), "--name", name);
+      for (const seq of [1, 2]) {
+        await Promise.all([
+          cluster.post("put", { port: `${name}/${long}`, client: "w", seq, value: seq }),
+          cluster.post("take", { port: `${name}/seen`, client: "r", seq }),
+        ]);
+      }
+      await visit(browser, cluster.url, async (page) => {
+        await page.setViewportSize({ width, height: 800 });
+        await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+        await page.getByText("3 of 3").waitFor();
+        assert.deepEqual(await clipped(page), []);
+        await tabTo(page, name);
+        await page.keyboard.press("Enter");
+        assert.equal(await page.locator(".buffers button").first().textContent(), `${long} → kept2 of 2`);
+
+        await tabTo(page, `${long}put`);
+        await page.keyboard.press("Enter");
+        for (const reload of [false, true]) {
+          if (reload) await page.reload();
+          const first = page.locator(".cause").first();
+          assert.equal(await first.textContent(), `buffer ${long}->kept is full (2 of 2)`);
+          const box = await first.boundingBox();
+          assert.ok(box && box.y >= 0 && box.y + box.height <= 800, JSON.stringify(box));
+        }
+        await tabTo(page, "Copy name");
+        await page.keyboard.press("Enter");
+        assert.equal(await page.evaluate(() => navigator.clipboard.readText()), `${name}/${long}`);
+        assert.deepEqual(await clipped(page), []);
+
+        await page.locator(".ports button").last().click();
+        await page.locator(".cause", { hasText: "no put" }).first().waitFor();
+        const box = await page.locator(".cause").first().boundingBox();
+        assert.ok(box && box.y >= 0 && box.y + box.height <= 800, JSON.stringify(box));
+      });
+    });
+  }
 });

@@ -137,3 +137,40 @@ export async function expectColour(page, colour, present = true) {
     assert.ok(Date.now() < deadline, `the picture has ${count} pixels of rgb(${colour})`);
   }
 }
+
+/**
+ * Presses Tab until the focus is on an element whose text starts so.
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function tabTo(page, text) {
+  for (let presses = 0; presses < 500; presses++) {
+    await page.keyboard.press("Tab");
+    if (
+      await page.evaluate(
+        (start) =>
+          document.activeElement?.matches("a, button") && document.activeElement.textContent?.startsWith(start),
+        text,
+      )
+    ) {
+      return;
+    }
+  }
+  assert.fail(`the keyboard does not reach ${text}`);
+}
+
+/**
+ * The elements that are wider than the window, or whose content is wider than they are.
+ * @param {Page} page
+ */
+export function clipped(page) {
+  return page.evaluate(() =>
+    [...document.querySelectorAll("body *")]
+      .filter(
+        (element) =>
+          element.getBoundingClientRect().right > innerWidth || element.scrollWidth > element.clientWidth + 1,
+      )
+      .filter((element) => getComputedStyle(element).display !== "inline")
+      .map((element) => `${element.tagName}.${element.className}`),
+  );
+}

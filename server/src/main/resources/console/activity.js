@@ -28,6 +28,11 @@ export function activityOf(description, before, seconds) {
   }
   const count = description.connector.channels.length;
   const activity = { ends, fed: new Set(), flowing: new Uint8Array(count), fill: new Float64Array(count) };
+  if (description.unreachable.length > 0) {
+    description.connector.channels.forEach((channel, index) => {
+      if (channel.primitive.is === "Fifo") activity.fill[index] = Number.NaN;
+    });
+  }
   new Inference(description, activity).run();
   return activity;
 }

@@ -1,5 +1,6 @@
 const TOKEN_KEY = "tidelock-token";
 const CALL_TIMEOUT_MS = 30_000;
+const ALIVE_TIMEOUT_MS = 2000;
 
 export class ApiError extends Error {
   /**
@@ -29,7 +30,14 @@ export function useToken(token) {
  */
 export async function call(method, request) {
   const response = await post(method, request, AbortSignal.timeout(CALL_TIMEOUT_MS));
-  return JSON.parse(await response.text(), method === "inspect" ? keepDigits : undefined);
+  return response.json();
+}
+
+/** Whether the server that the page came from answers promptly. This asks no other server, and needs no token. */
+export function isAlive() {
+  return fetch("healthz", { cache: "no-store", signal: AbortSignal.timeout(ALIVE_TIMEOUT_MS) })
+    .then(async (response) => (await response.json()).healthy === true)
+    .catch(() => false);
 }
 
 /**
@@ -62,7 +70,7 @@ export async function poll(intervalMs, signal, task, onError) {
     if (!document.hidden) {
       await task().catch(onError);
     }
-    const pauseMs = Math.min(10 * intervalMs, Math.max(intervalMs, 4 * (performance.now() - started)));
+    const pauseMs = Math.min(5 * intervalMs, Math.max(intervalMs, 4 * (performance.now() - started)));
     await new Promise((resolve) => setTimeout(resolve, pauseMs));
   }
 }
@@ -94,15 +102,4 @@ async function post(method, request, signal) {
     throw new ApiError(response.status, (await response.json()).error);
   }
   return response;
-}
-
-/**
- * An item's numbers may have more digits than JavaScript's.
- * @param {string} _key
- * @param {unknown} value
- * @param {{source?: string}} [context]
- */
-function keepDigits(_key, value, context) {
-  const source = context?.source;
-  return typeof value === "number" && source && source !== String(value) ? (JSON.rawJSON?.(source) ?? value) : value;
 }

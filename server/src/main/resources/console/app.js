@@ -1,24 +1,29 @@
+import { addressOf, chosenConnector } from "./address.js";
 import { ApiError, call, hasToken, poll, useToken } from "./api.js";
 import { clusterView, health } from "./cluster-view.js";
 import { ConnectorView } from "./connector-view.js";
 import { bar, byName, find, firstRows, keyed, make, show } from "./dom.js";
+import { Outage } from "./outage.js";
 
 const STATUS_INTERVAL_MS = 2000;
 const LISTED_CONNECTORS = 500;
 
 const search = find("search", HTMLInputElement);
 const signIn = find("sign-in", HTMLDialogElement);
+const outage = new Outage();
 
 /** @type {Status | undefined} */
 let status;
 /** @type {View | undefined} */
 let view;
-
-function chosenConnector() {
-  return new URLSearchParams(location.hash.slice(1)).get("connector");
-}
+let viewedConnector = chosenConnector();
 
 function render() {
+  outage.render();
+  if (outage.old) {
+    document.body.classList.add("stale");
+    showHealth(outage.silent ? { level: "bad", text: outage.headline } : { level: "warn", text: "Connecting…" });
+  }
   if (!status) {
     return;
   }
@@ -29,7 +34,7 @@ function render() {
     document.title = name === null ? "Tidelock" : `${name} · Tidelock`;
     find("view", HTMLElement).replaceChildren(view.element);
   }
-  view.update(status);
+  view.update(status, document.body.classList.contains("stale"));
   const matching = status.connectors
     .filter((connector) => connector.name.toLowerCase().includes(search.value.toLowerCase()))
     .sort((left, right) => byName(left.name, right.name));
@@ -43,14 +48,16 @@ function connectorLink(connector) {
   const fullest = connector.buffers
     .filter((buffer) => buffer.capacity > 1)
     .reduce((most, buffer) => Math.max(most, (buffer.fill ?? 0) / buffer.capacity), 0);
-  const state = connector.fragments.some((fragment) => !fragment.server) ? "no leader" : connector.state;
+  const silent = connector.buffers.some((buffer) => buffer.fill === null) && connector.state === "running";
+  const leaderless = connector.fragments.some((fragment) => !fragment.server);
+  const state = leaderless ? "no leader" : silent ? "no answer" : connector.state;
   const link = make(
     "a",
     connector.name === chosenConnector() ? "chosen" : "",
     make("span", "name", connector.name),
     state === "running" ? fullest > 0 && bar(fullest) : make("span", "tag warn", state),
   );
-  link.href = `#${new URLSearchParams({ connector: connector.name })}`;
+  link.href = addressOf(connector.name);
   return keyed(connector.name, link);
 }
 
@@ -66,6 +73,7 @@ function showHealth(verdict) {
 async function refresh() {
   if (!signIn.open) {
     status = await call("status", {});
+    outage.heard(status);
     document.body.classList.remove("stale");
     showHealth(health(status));
     render();
@@ -78,10 +86,11 @@ function failed(error) {
   if (error instanceof ApiError && (error.status === 401 || error.status === 403)) {
     showHealth({ level: "warn", text: "A token is needed" });
     find("token-problem", HTMLElement).textContent = hasToken() ? error.message : "";
-    signIn.showModal();
+    if (!signIn.open) signIn.showModal();
   } else {
     showHealth({ level: "bad", text: error.message });
   }
+  render();
 }
 
 find("token-form", HTMLFormElement).addEventListener("submit", (event) => {
@@ -94,8 +103,13 @@ find("token-form", HTMLFormElement).addEventListener("submit", (event) => {
 });
 search.addEventListener("input", render);
 addEventListener("hashchange", () => {
-  view?.close();
-  view = undefined;
+  if (viewedConnector !== chosenConnector()) {
+    viewedConnector = chosenConnector();
+    view?.close();
+    view = undefined;
+  }
   render();
 });
+find("skip", HTMLButtonElement).addEventListener("click", () => find("view", HTMLElement).focus());
+outage.watch(() => (outage.silent ? render() : refresh().catch(failed)));
 poll(STATUS_INTERVAL_MS, new AbortController().signal, refresh, failed);

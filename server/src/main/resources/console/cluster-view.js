@@ -1,8 +1,10 @@
-import { byName, counted, figure, firstRows, make, show, swatch } from "./dom.js";
+import { addressOf } from "./address.js";
+import { byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 import { serverColours } from "./palette.js";
 
 const LISTED_SERVERS = 100;
 const LISTED_SHARDS = 200;
+const LISTED_CONNECTORS = 60;
 
 /** @param {Status} status */
 export function health(status) {
@@ -24,32 +26,71 @@ export function clusterView() {
   const element = make("div", "cluster");
   return {
     element,
-    update: (status) =>
+    update: (status, old) =>
       show(element, [
         make("h1", "", "Cluster"),
-        totals(status),
+        totals(status, old),
+        ...failures(status),
         make("h2", "", "Servers"),
-        sites(status),
+        sites(status, old),
         make("h2", "", "Shards"),
-        shards(status),
+        shards(status, old),
       ]),
     close() {},
   };
 }
 
-/** @param {Status} status */
-function totals(status) {
+/**
+ * @param {Status} status
+ * @param {boolean} old
+ */
+function totals(status, old) {
   const up = status.servers.filter((server) => server.up).length;
   const buffers = status.connectors.flatMap((connector) => connector.buffers);
+  const items = figure(buffers.reduce((sum, buffer) => sum + (buffer.fill ?? 0), 0));
+  const unknown = buffers.filter((buffer) => buffer.fill === null).length;
   return make(
     "div",
     "tiles",
-    tile(`${up} of ${status.servers.length}`, "servers up", up < status.servers.length ? "warn" : ""),
+    tile(
+      `${up} of ${status.servers.length}`,
+      old ? "servers were up" : "servers up",
+      up < status.servers.length ? "warn" : "",
+    ),
     tile(figure(status.unavailable), "shards with no leader", status.unavailable > 0 ? "bad" : ""),
     tile(figure(status.underReplicated), "shards short of a copy", status.underReplicated > 0 ? "warn" : ""),
     tile(figure(status.connectors.length), "connectors", ""),
-    tile(figure(buffers.reduce((sum, buffer) => sum + (buffer.fill ?? 0), 0)), "items in buffers", ""),
+    unknown === 0
+      ? tile(items, "items in buffers", "")
+      : tile(
+          items === "0" ? "Unknown" : `${items} or more`,
+          `items in buffers: ${counted(unknown, "buffer")} did not answer`,
+          "warn",
+        ),
   );
+}
+
+/**
+ * For each server that is down, the connectors that have a copy on it.
+ * @param {Status} status
+ */
+function failures(status) {
+  const down = status.servers.filter((server) => !server.up).sort((left, right) => byName(left.id, right.id));
+  return firstRows(down, LISTED_SERVERS, (server) => {
+    const affected = status.connectors
+      .map(({ name, fragments }) => ({ name, there: fragments.filter(({ copies }) => copies.includes(server.id)) }))
+      .filter(({ there }) => there.length > 0)
+      .map(({ name, there }) => ({ name, stopped: there.some((fragment) => !fragment.server) }))
+      .sort((left, right) => Number(right.stopped) - Number(left.stopped) || byName(left.name, right.name));
+    const links = firstRows(affected, LISTED_CONNECTORS, ({ name, stopped }) => {
+      const link = make("a", "", name);
+      link.href = addressOf(name);
+      const effect = make("span", stopped ? "tag bad" : "tag warn", stopped ? "no leader" : "runs, a copy short");
+      return make("span", "row", keyed(name, link), effect);
+    });
+    const heading = `${server.id} is down, which affects ${counted(affected.length, "connector")}`;
+    return make("section", "card failure", make("h2", "", heading), make("div", "affected", ...links));
+  });
 }
 
 /**
@@ -61,8 +102,11 @@ function tile(value, label, level) {
   return make("div", `card tile ${level}`, make("strong", "", value), make("span", "quiet", label));
 }
 
-/** @param {Status} status */
-function sites(status) {
+/**
+ * @param {Status} status
+ * @param {boolean} old
+ */
+function sites(status, old) {
   const colourOf = serverColours(status);
   /** @param {ServerStatus} server */
   const row = (server) => {
@@ -74,7 +118,9 @@ function sites(status) {
       swatch(colourOf(server.id)),
       make("strong", "", server.id),
       make("span", "name quiet", `${server.address} · leads ${counted(leads, "shard")}`),
-      make("span", `tag ${state === "up" ? "good" : server.up ? "warn" : "bad"}`, state),
+      old
+        ? make("span", "tag quiet", server.id === status.answeredBy ? "no answer" : `was ${state}`)
+        : make("span", `tag ${state === "up" ? "good" : server.up ? "warn" : "bad"}`, state),
     );
   };
   const names = [...new Set(status.servers.map((server) => server.site))].sort(byName);
@@ -87,8 +133,11 @@ function sites(status) {
   return make("div", "sites", ...cards);
 }
 
-/** @param {Status} status */
-function shards(status) {
+/**
+ * @param {Status} status
+ * @param {boolean} old
+ */
+function shards(status, old) {
   const colourOf = serverColours(status);
   const troubledFirst = [status.catalog, ...status.shards].sort(
     (left, right) => Number(!left.waitingFor) - Number(!right.waitingFor),
@@ -100,12 +149,16 @@ function shards(status) {
       make("strong", "", shard === status.catalog ? "Catalog" : `Shard ${shard.id}`),
       make("span", "row", swatch(colourOf(shard.leader)), make("span", "name", shard.leader ?? "no leader")),
       make("span", "quiet", `copies on ${shard.copies.join(", ")}`),
-      make(
-        "span",
-        shard.waitingFor ? "warn" : "quiet",
-        shard.waitingFor ? `waiting for ${shard.waitingFor}` : "caught up",
-      ),
+      make("span", shard.waitingFor ? "warn" : "quiet", (old ? "was " : "") + condition(shard)),
     ),
   );
   return make("div", "card", ...rows);
+}
+
+/** @param {ShardStatus} shard */
+function condition({ leader, waitingFor }) {
+  if (!leader) {
+    return `stopped, and waiting for ${waitingFor}`;
+  }
+  return waitingFor ? `running; to be whole it needs ${waitingFor}` : "running, and caught up";
 }

@@ -1,4 +1,5 @@
 import { activityOf } from "./activity.js";
+import { addressOf, chosenEnd } from "./address.js";
 import { call, poll } from "./api.js";
 import { button, byName, counted, firstRows, make, show, swatch } from "./dom.js";
 import { buildGraph, foldable, isCut } from "./graph.js";
@@ -35,6 +36,7 @@ export class ConnectorView {
   constructor(name, status) {
     const closed = this.closing.signal;
     this.name = name;
+    this.status = status;
     this.colourOf = serverColours(status);
     this.picture = new Picture(closed, (vertex) => this.choose(vertex));
     this.panel = new Panel(name, closed, (port) => this.reveal(port));
@@ -68,7 +70,9 @@ export class ConnectorView {
 
   /** @param {Status} status */
   update(status) {
+    this.status = status;
     this.colourOf = serverColours(status);
+    this.panel.select(chosenEnd());
   }
 
   close() {
@@ -81,14 +85,17 @@ export class ConnectorView {
     const shape = JSON.stringify([description.connector, description.nodes.map((node) => node.shard)]);
     const activity = activityOf(description, this.latest?.activity, (atMs - (this.latest?.atMs ?? 0)) / 1000);
     this.latest = { description, activity, atMs };
-    this.problem.textContent = "";
+    const silent = description.unreachable.join("; ");
+    this.problem.textContent = silent && `No answer from ${silent}. What is there is not known.`;
     if (shape !== this.shape) {
       this.shape = shape;
       this.fold(foldable(description));
+      this.reveal(this.panel.selectedPort);
     }
     this.facts.textContent = facts(description, activity);
     this.showLegend(description);
-    this.panel.update(description, activity, this.colourOf);
+    const buffers = this.status.connectors.find((connector) => connector.name === this.name)?.buffers ?? [];
+    this.panel.update(description, activity, buffers, this.colourOf);
     this.draw();
   }
 
@@ -111,7 +118,7 @@ export class ConnectorView {
   /** @param {Vertex} vertex */
   choose(vertex) {
     if (vertex.kind === "port") {
-      this.panel.select("port", vertex.label);
+      location.hash = addressOf(this.name, { kind: "port", name: vertex.label });
     } else if (vertex.kind === "fold") {
       this.fold(new Set([...this.folded].filter((instance) => instance !== vertex.label)));
       const opened = this.graph.vertices.find((candidate) => candidate.node === vertex.node);
@@ -166,6 +173,6 @@ function facts(description, activity) {
     counted(new Set(placed.map((node) => node.region)).size, "region"),
     counted(channels.filter((channel) => isCut(description, channel)).length, "cut"),
     counted(new Set(placed.map((node) => node.server).filter(Boolean)).size, "server"),
-    flowing > 0 ? "flowing" : "at rest",
+    flowing > 0 ? "flowing" : description.unreachable.length > 0 ? "flow not known" : "at rest",
   ].join(" · ");
 }

@@ -34,6 +34,8 @@ export function button(className, onClick, ...children) {
  * @param {Element[]} children
  */
 export function show(parent, children) {
+  const focused = document.activeElement;
+  const focusedKey = focused?.parentElement === parent ? focused.getAttribute("data-key") : null;
   children.forEach((child, index) => {
     const old = parent.children[index];
     if (!old) {
@@ -54,6 +56,11 @@ export function show(parent, children) {
   }
   while (parent.children.length > children.length) {
     parent.lastElementChild?.remove();
+  }
+  // A row that has moved is a new element.
+  if (focusedKey !== null && !focused?.isConnected) {
+    const moved = [...parent.children].find((child) => child.getAttribute("data-key") === focusedKey);
+    if (moved instanceof HTMLElement) moved.focus({ preventScroll: true });
   }
 }
 

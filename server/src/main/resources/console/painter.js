@@ -123,7 +123,7 @@ export class Painter {
       const { fill, capacity } = this.content(edge.channels);
       // Beside a steep edge the words would be crossed out if they stood below.
       const [x, y] = Math.abs(middle.angle) > 0.5 ? [middle.x - 60, middle.y] : [middle.x, middle.y + 19];
-      if (capacity > 1) this.text(`${figure(fill)} of ${figure(capacity)}`, x, y, QUIET, 11);
+      if (capacity > 1) this.text(`${Number.isNaN(fill) ? "?" : figure(fill)} of ${figure(capacity)}`, x, y, QUIET, 11);
     } else if (edge.kind in SIGNS) {
       this.sign(along(edge, edge.cut ? 0.25 : 0.5), edge.kind, colour);
     }
@@ -207,6 +207,7 @@ export class Painter {
     const level = fill > 0 ? Math.max(2, ((width - 4) * fill) / capacity) : 0;
     pen.fillStyle = fill >= capacity ? WAITING : FLOW;
     pen.fillRect(x + width / 2 - 2 - level, y - height / 2 + 2, level, height - 4);
+    if (Number.isNaN(fill)) this.text("?", x, y + 1, QUIET, 11, 600);
   }
 
   /**

@@ -1,14 +1,15 @@
-import { call, poll } from "./api.js";
-import { bar, button, byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
+import { endKey } from "./activity.js";
+import { addressOf } from "./address.js";
+import { poll } from "./api.js";
+import { bufferDetail, fillOf, portDetail } from "./details.js";
+import { bar, button, byName, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 
 const REFRESH_MS = 1500;
 const LISTED_ROWS = 100;
-const LISTED_ITEMS = 20;
-const ITEM_CHARACTERS = 2000;
 
 /** The lists of a connector's ports and buffers, and the details of the one that is chosen. */
 export class Panel {
-  /** @type {{kind: "port" | "buffer", name: string} | undefined} */
+  /** @type {import("./address.js").Choice | undefined} */
   selection;
   selecting = new AbortController();
   detail = make("section", "card detail");
@@ -29,8 +30,12 @@ export class Panel {
     const hint = "Find a port or buffer";
     Object.assign(this.search, { type: "search", placeholder: hint, ariaLabel: hint });
     this.search.addEventListener("input", () => this.render());
-    this.detail.append(make("p", "quiet", "Choose a port to see what it waits for, or a buffer to see its items."));
+    this.invite();
     this.element = make("aside", "", this.detail, this.search, this.ports, this.buffers);
+  }
+
+  invite() {
+    show(this.detail, [make("p", "quiet", "Choose a port to see what it waits for, or a buffer to see its items.")]);
   }
 
   get selectedPort() {
@@ -40,19 +45,30 @@ export class Panel {
   /**
    * @param {Description} description
    * @param {Activity} activity
+   * @param {ConnectorStatus["buffers"]} deployed all its buffers, whether or not their shards answered
    * @param {Scene["colourOf"]} colourOf
    */
-  update(description, activity, colourOf) {
+  update(description, activity, deployed, colourOf) {
     const servers = new Map(
       description.connector.ports.map((port) => [port.name, description.nodes[port.node].server]),
     );
-    const ends = [...activity.ends.values()].sort((left, right) => byName(left.name, right.name));
-    const ports = ["put", "take"].flatMap((kind) => ends.filter((end) => end.kind === kind));
-    const buffers = ends.filter(
-      (end) => end.kind === "pop" && (end.waiting > 0 || !end.name.includes("->dead-letter")),
-    );
+    const ends = [...activity.ends.values()];
+    /** @type {(kind: string, name: string, capacity: number) => Listed[]} */
+    const ifSilent = (kind, name, capacity) =>
+      description.unreachable.length === 0 || activity.ends.has(endKey(kind, name))
+        ? []
+        : [{ kind, name, capacity, waiting: null, perSecond: 0 }];
+    const listed = [
+      ...ends,
+      ...description.connector.ports.flatMap((port) => ifSilent(port.operation.toLowerCase(), port.name, 0)),
+      ...deployed.flatMap((buffer) => ifSilent("pop", buffer.name, buffer.capacity)),
+    ].sort((left, right) => byName(left.name, right.name));
+    const ports = ["put", "take"].flatMap((kind) => listed.filter((end) => end.kind === kind));
+    const buffers = listed
+      .filter((end) => end.kind === "pop" && (end.waiting !== 0 || !end.name.includes("->dead-letter")))
+      .sort((left, right) => urgency(right) - urgency(left));
     this.render = () => {
-      /** @param {End} end */
+      /** @param {Listed} end */
       const wanted = (end) => end.name.toLowerCase().includes(this.search.value.toLowerCase());
       const portRows = firstRows(ports.filter(wanted), LISTED_ROWS, (end) =>
         this.row(
@@ -60,7 +76,7 @@ export class Panel {
           end.name,
           swatch(colourOf(servers.get(end.name) ?? null)),
           make("span", "name", make("span", "", end.name), make("small", "quiet", end.kind)),
-          make("span", end.perSecond > 0 ? "quiet" : "warn", end.waiting > 0 ? `${figure(end.waiting)} waiting` : ""),
+          make("span", end.perSecond > 0 ? "quiet" : "warn", waitingAt(end)),
           make("span", "rate", end.perSecond > 0 ? `${figure(Math.max(1, end.perSecond))}/s` : ""),
         ),
       );
@@ -69,8 +85,8 @@ export class Panel {
           "buffer",
           end.name,
           make("span", "name", end.name.replace("->", " → ")),
-          make("span", "quiet", `${figure(end.waiting)} of ${figure(end.capacity)}`),
-          bar(end.waiting / end.capacity),
+          make("span", "quiet", fillOf(end.waiting, end.capacity)),
+          end.waiting === null ? make("span", "warn", "no answer") : bar(end.waiting / end.capacity),
         ),
       );
       show(this.ports, [make("h3", "", "Ports"), ...portRows]);
@@ -89,7 +105,7 @@ export class Panel {
     const chosen = this.selection?.kind === kind && this.selection.name === name;
     return keyed(
       name,
-      button(chosen ? "row chosen" : "row", () => this.select(kind, name), ...cells),
+      button(chosen ? "row chosen" : "row", () => this.choose(kind, name), ...cells),
     );
   }
 
@@ -97,14 +113,46 @@ export class Panel {
    * @param {"port" | "buffer"} kind
    * @param {string} name
    */
-  select(kind, name) {
-    this.selection = { kind, name };
+  choose(kind, name) {
+    location.hash = addressOf(this.connector, { kind, name });
+    this.detail.scrollIntoView({ block: "nearest" });
+  }
+
+  /** @param {Panel["selection"]} selection */
+  select(selection) {
+    if (selection?.kind === this.selection?.kind && selection?.name === this.selection?.name) {
+      return;
+    }
+    this.selection = selection;
     this.selecting.abort();
     this.selecting = new AbortController();
-    const { signal } = this.selecting;
+    if (selection) {
+      this.follow(selection, this.selecting.signal);
+    } else {
+      this.invite();
+    }
+    this.render();
+    this.onSelect(this.selectedPort);
+  }
+
+  /**
+   * @param {import("./address.js").Choice} selection
+   * @param {AbortSignal} signal
+   */
+  follow({ kind, name }, signal) {
+    const fullName = kind === "port" ? `${this.connector}/${name}` : name;
+    let answers = 0;
     /** @param {HTMLElement[]} rows */
     const present = (rows) => {
-      if (!signal.aborted) show(this.detail, [make("h2", "", name.replace("->", " → ")), ...rows]);
+      if (!signal.aborted) {
+        const copy = keyed(
+          fullName,
+          button("", () => navigator.clipboard?.writeText(fullName), "Copy name"),
+        );
+        show(this.detail, [make("div", "row", make("h2", "name", name), copy), ...rows]);
+        // Once for the question, and once for the first answer, which needs more room.
+        if (answers++ < 2) this.detail.scrollIntoView({ block: "nearest" });
+      }
     };
     present([make("p", "quiet", "Asking…")]);
     poll(
@@ -113,59 +161,19 @@ export class Panel {
       async () => present(await (kind === "port" ? portDetail : bufferDetail)(this.connector, name)),
       (error) => present([make("p", "bad", error.message)]),
     );
-    this.render();
-    this.onSelect(this.selectedPort);
   }
 }
 
 /**
- * @param {string} connector
- * @param {string} port
+ * Full buffers come first, and those with one place last among them, since they usually hold a token. The rest keep
+ * their order, so that rows do not move under the pointer.
+ * @param {Listed} buffer
  */
-async function portDetail(connector, port) {
-  const [{ causes }, inspection] = await Promise.all([
-    call("why", { port: `${connector}/${port}` }),
-    call("inspect", { connector, limit: port === "dead-letter" ? LISTED_ITEMS : 1 }),
-  ]);
-  const clients = inspection.ports.find((candidate) => candidate.name === port)?.clients ?? [];
-  return [
-    make("h3", "", "Waits for"),
-    ...(causes.length === 0 ? [make("p", "quiet", "Nothing just now.")] : []),
-    ...firstRows(causes, LISTED_ITEMS, (cause) => make("p", "cause", cause.text)),
-    make("h3", "", counted(clients.length, "client")),
-    ...firstRows(clients, LISTED_ITEMS, ({ client, done, nextSeq, waiting }) =>
-      make(
-        "div",
-        "row",
-        make("span", "name", client),
-        make(
-          "span",
-          "quiet",
-          `next ${figure(nextSeq)} · ${figure(nextSeq - done - 1)} kept · ${figure(waiting)} waiting`,
-        ),
-      ),
-    ),
-    ...(port === "dead-letter" ? items(inspection.deadLetters) : []),
-  ];
+function urgency({ waiting, capacity }) {
+  return waiting !== null && waiting >= capacity ? Math.min(capacity, 2) : 0;
 }
 
-/**
- * @param {string} connector
- * @param {string} buffer
- */
-async function bufferDetail(connector, buffer) {
-  const inspection = await call("inspect", { connector, limit: LISTED_ITEMS });
-  const content = buffer.includes("->dead-letter")
-    ? inspection.deadLetters
-    : inspection.buffers.find((candidate) => candidate.name === buffer);
-  return content ? items(content) : inspection.unreachable.map((part) => make("p", "cause", part));
-}
-
-/** @param {BufferContent | null} content */
-function items(content) {
-  const shown = content?.items ?? [];
-  return [
-    make("h3", "", `${counted(content?.fill ?? 0, "item")}, oldest first`),
-    ...shown.map((item) => make("code", "item", JSON.stringify(item.value).slice(0, ITEM_CHARACTERS))),
-  ];
+/** @param {Listed} port */
+function waitingAt({ waiting }) {
+  return waiting === null ? "no answer" : waiting > 0 ? `${figure(waiting)} waiting` : "";
 }

@@ -9,6 +9,15 @@ const LARGEST_FIT = 1.35;
 const SHORTEST_FRAME_MS = 33;
 /** A picture that takes longer to draw stands still between refreshes. */
 const ANIMATED_EDGES = 1500;
+/** Pixels to the right and down, and a factor of zoom. */
+const KEYS = new Map([
+  ["ArrowLeft", [-80, 0, 1]],
+  ["ArrowRight", [80, 0, 1]],
+  ["ArrowUp", [0, -80, 1]],
+  ["ArrowDown", [0, 80, 1]],
+  ["+", [0, 0, 1.6]],
+  ["-", [0, 0, 1 / 1.6]],
+]);
 
 /** A canvas that shows a scene, and lets the user move about in it. */
 export class Picture {
@@ -29,7 +38,8 @@ export class Picture {
     this.closed = closed;
     this.canvas = make("canvas");
     this.canvas.role = "img";
-    this.canvas.ariaLabel = "The connector's nodes and channels";
+    this.canvas.ariaLabel = "The connector's nodes and channels. The arrow keys move about, and + and - zoom.";
+    this.canvas.tabIndex = 0;
     this.tip = make("div", "tip");
     this.tip.hidden = true;
     this.element = make("div", "picture", this.canvas, this.tip);
@@ -161,6 +171,14 @@ export class Picture {
     this.canvas.addEventListener("click", (event) => {
       const vertex = this.scene && hit(this.scene.graph, this.pointOf(event)).vertex;
       if (vertex && draggedPixels < 4) onChoose(vertex);
+    });
+    this.canvas.addEventListener("keydown", (event) => {
+      const move = KEYS.get(event.key);
+      if (move && !event.ctrlKey && !event.metaKey && !event.altKey) {
+        event.preventDefault();
+        const { x, y, scale } = this.camera;
+        this.lookAt({ x: x + move[0] / scale, y: y + move[1] / scale, scale: scale * move[2] });
+      }
     });
     this.canvas.addEventListener("wheel", (event) => {
       event.preventDefault();

@@ -1,56 +1,90 @@
-import { trace } from "./api.js";
-import { button, make, show } from "./dom.js";
+import { poll, trace } from "./api.js";
+import { button, figure, make, show } from "./dom.js";
 
 const KEPT_STEPS = 6;
 const REDRAW_MS = 250;
 const LISTED_ENDS = 6;
+/** Tracing costs the cluster work, so after so many steps it rests. */
+const STEPS_AT_A_TIME = 200;
+const REST_MS = 1000;
 
 /**
- * The latest steps of a connector. Tracing costs the cluster work, so it runs only when asked.
+ * The latest steps of a connector, followed while the tab is visible.
  * @param {string} connector
  * @param {AbortSignal} closed
  */
 export function stepLog(connector, closed) {
-  const rows = make("div", "steps");
-  const toggle = button("", () => (following ? following.abort() : follow()), "Follow steps");
-  /** @type {AbortController | undefined} */
-  let following;
+  const rows = make("div", "steps", make("p", "quiet", "Waiting for a step…"));
+  const note = make("span", "quiet");
+  const toggle = button("", () => (following.signal.aborted ? follow() : pause()));
+  let following = new AbortController();
+  /** @type {string[]} */
+  let latest = [];
 
-  async function follow() {
+  function pause() {
+    following.abort();
+    toggle.textContent = "Follow steps";
+  }
+
+  function follow() {
     following = new AbortController();
     const signal = AbortSignal.any([closed, following.signal]);
     toggle.textContent = "Pause";
-    show(rows, [make("p", "quiet", "Waiting for a step…")]);
-    /** @type {string[]} */
-    let latest = [];
-    const timer = setInterval(() => {
-      if (latest.length > 0) show(rows, latest.map((line) => stepRow(JSON.parse(line))).reverse());
-    }, REDRAW_MS);
+    poll(
+      REST_MS,
+      signal,
+      () => followAWhile(signal),
+      (error) => {
+        note.textContent = error.message;
+      },
+    );
+  }
+
+  /** @param {AbortSignal} stopped */
+  async function followAWhile(stopped) {
+    const enough = new AbortController();
+    const signal = AbortSignal.any([stopped, enough.signal]);
+    // A browser has few connections to a server, and a hidden tab must not keep one.
+    document.addEventListener("visibilitychange", () => enough.abort(), { signal });
+    const timer = setInterval(redraw, REDRAW_MS);
+    const startedMs = performance.now();
+    let seen = 0;
     try {
       await trace(connector, signal, (lines) => {
         latest = latest.concat(lines).slice(-KEPT_STEPS);
+        seen += lines.length;
+        const fast = seen >= STEPS_AT_A_TIME && seen > (performance.now() - startedMs) / 20;
+        if (fast || performance.now() - startedMs > REST_MS)
+          note.textContent = fast ? "A sample: there are too many to show" : "";
+        if (fast) enough.abort();
       });
     } catch (error) {
-      if (!signal.aborted && error instanceof Error) show(rows, [make("p", "bad", error.message)]);
+      if (!signal.aborted) throw error;
     } finally {
+      enough.abort();
       clearInterval(timer);
-      following = undefined;
-      toggle.textContent = "Follow steps";
+      redraw();
     }
   }
 
-  return make("section", "card log", make("div", "row", make("h3", "name", "Steps"), toggle), rows);
+  function redraw() {
+    if (latest.length > 0) show(rows, latest.map((line) => stepRow(JSON.parse(line))).reverse());
+  }
+
+  follow();
+  return make("section", "card log", make("div", "row", make("h3", "name", "Latest steps"), note, toggle), rows);
 }
 
 /** @param {Step} step */
 function stepRow({ step, negotiated, uses }) {
   const names = uses.slice(0, LISTED_ENDS).map((use) => use.name.replace("->", "→"));
+  const more = uses.length > LISTED_ENDS ? ` and ${figure(uses.length - LISTED_ENDS)} more` : "";
   return make(
     "div",
     "row step",
     make("code", "quiet", step),
     make("span", "tag", negotiated ? "negotiated" : "local"),
-    make("span", "name", names.join(", ") + (uses.length > LISTED_ENDS ? ", …" : "")),
+    make("span", "name", names.join(", ") + more),
     make("code", "name quiet", uses.find((use) => use.value !== null)?.value ?? ""),
   );
 }

@@ -78,7 +78,7 @@ final class RunningMember implements Member {
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         directory = new CatalogDirectory(view, leaders, copies, follower);
-        admin = new AdminDesk(view, follower, calls, leaders, leaderCalls);
+        admin = new AdminDesk(self.id(), view, follower, calls, leaders, leaderCalls);
 
         controller.serve();
         warmUps.serve();

@@ -34,6 +34,7 @@ public final class AdminDesk implements ClusterAdmin {
     /** Beyond this many, the catalog's leader asks the servers for their status: it has connections to all already. */
     private static final int MAX_ASKED_DIRECTLY = 64;
 
+    private final String self;
     private final CatalogView view;
     private final Follower follower;
     private final Calls calls;
@@ -42,7 +43,9 @@ public final class AdminDesk implements ClusterAdmin {
     private final Inspector inspector;
     private final DeployCheck deployCheck = new DeployCheck();
 
-    public AdminDesk(CatalogView view, Follower follower, Calls calls, Leaders leaders, LeaderCalls leaderCalls) {
+    public AdminDesk(
+            String self, CatalogView view, Follower follower, Calls calls, Leaders leaders, LeaderCalls leaderCalls) {
+        this.self = self;
         this.view = view;
         this.follower = follower;
         this.calls = calls;
@@ -102,7 +105,7 @@ public final class AdminDesk implements ClusterAdmin {
         Census census = agent == null
                 ? Census.take(catalog, calls, servers, withFills)
                 : Census.takeThrough(agent, catalog, calls, servers, withFills);
-        return census.status(deployments, request.connector() != null);
+        return census.status(self, deployments, request.connector() != null);
     }
 
     @Override

@@ -89,7 +89,7 @@ final class Census {
         return Duration.ofMillis(1000 + 4L * servers.size());
     }
 
-    Status.Reply status(List<Deployment> deployments, boolean everyFragment) {
+    Status.Reply status(String self, List<Deployment> deployments, boolean everyFragment) {
         Map<Integer, Status.ShardStatus> shards = new HashMap<>();
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
@@ -101,6 +101,7 @@ final class Census {
         long leaderless =
                 shards.values().stream().filter(shard -> shard.leader() == null).count();
         return new Status.Reply(
+                self,
                 members.stream()
                         .sorted(Comparator.comparing(Enrolment::server, Server.IN_ORDER))
                         .map(this::status)

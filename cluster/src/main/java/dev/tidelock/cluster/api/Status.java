@@ -8,10 +8,12 @@ public record Status(@Nullable String connector) {
     /**
      * The cluster as the asked server can see it. The counts include the catalog.
      *
+     * @param answeredBy the id of that server
      * @param underReplicated shards with a copy that is missing or has not caught up
      * @param unavailable shards with no leader
      */
     public record Reply(
+            String answeredBy,
             List<ServerStatus> servers,
             int underReplicated,
             int unavailable,

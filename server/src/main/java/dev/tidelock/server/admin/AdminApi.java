@@ -111,6 +111,7 @@ public final class AdminApi implements AutoCloseable {
         }
         Status.Reply all = cluster.status(request);
         return new Status.Reply(
+                all.answeredBy(),
                 all.servers(),
                 all.underReplicated(),
                 all.unavailable(),

@@ -1,0 +1,108 @@
+// What the panel says of the port or buffer that is chosen.
+
+import { call } from "./api.js";
+import { counted, figure, firstRows, make } from "./dom.js";
+
+const LISTED_ITEMS = 20;
+const ITEM_CHARACTERS = 2000;
+
+/**
+ * @param {string} connector
+ * @param {string} port
+ */
+export async function portDetail(connector, port) {
+  const [{ causes }, inspection] = await Promise.all([
+    call("why", { port: `${connector}/${port}` }),
+    call("inspect", { connector, limit: port === "dead-letter" ? LISTED_ITEMS : 1, asText: true }),
+  ]);
+  const buffers = new Map(inspection.buffers.map((buffer) => [buffer.name, buffer]));
+  /** @param {Explanation["causes"][number]} cause */
+  const fullBuffer = ({ kind, name }) =>
+    kind === "buffer-full" || kind === "over-limit" ? buffers.get(name) : undefined;
+  causes.sort((left, right) => Number(!fullBuffer(left)) - Number(!fullBuffer(right)));
+  return [
+    make("h3", "", "Waits for"),
+    ...(causes.length === 0 ? [make("p", "quiet", "Nothing just now.")] : []),
+    ...firstRows(causes, LISTED_ITEMS, (cause) => {
+      const buffer = fullBuffer(cause);
+      return make("p", "cause", buffer ? `${cause.text} (${fillOf(buffer.fill, buffer.capacity)})` : cause.text);
+    }),
+    ...clients(inspection, port),
+    ...(port === "dead-letter" ? items(inspection, inspection.deadLetters) : []),
+  ];
+}
+
+/**
+ * @param {string} connector
+ * @param {string} buffer
+ */
+export async function bufferDetail(connector, buffer) {
+  const inspection = await call("inspect", { connector, limit: LISTED_ITEMS, asText: true });
+  const content = buffer.includes("->dead-letter")
+    ? inspection.deadLetters
+    : inspection.buffers.find((candidate) => candidate.name === buffer);
+  return content ? items(inspection, content) : [make("p", "bad", "The connector has no such buffer.")];
+}
+
+/**
+ * @param {number | null} fill
+ * @param {number} capacity
+ */
+export function fillOf(fill, capacity) {
+  return `${fill === null ? "?" : figure(fill)} of ${figure(capacity)}`;
+}
+
+/**
+ * @param {Inspection} inspection
+ * @param {string} port
+ */
+function clients(inspection, port) {
+  const known = inspection.ports.find((candidate) => candidate.name === port)?.clients;
+  if (!known) {
+    return [make("h3", "", "Clients not known"), ...silence(inspection)];
+  }
+  return [
+    make("h3", "", counted(known.length, "client")),
+    ...firstRows(known, LISTED_ITEMS, ({ client, done, nextSeq, waiting }) =>
+      make(
+        "div",
+        "row client",
+        make("span", "name", client),
+        make(
+          "span",
+          "quiet",
+          `next ${figure(nextSeq)} · ${figure(nextSeq - done - 1)} kept · ${figure(waiting)} waiting`,
+        ),
+      ),
+    ),
+  ];
+}
+
+/**
+ * @param {Inspection} inspection
+ * @param {BufferContent} content
+ */
+function items(inspection, { fill, items: shown }) {
+  const hidden = (fill ?? 0) - shown.length;
+  return [
+    make("h3", "", fill === null ? "Number of items not known" : `${counted(fill, "item")}, oldest first`),
+    ...(fill === null ? silence(inspection) : []),
+    ...shown.flatMap(item),
+    ...(hidden > 0 ? [make("p", "quiet more", `and ${figure(hidden)} more`)] : []),
+  ];
+}
+
+/** @param {BufferContent["items"][number]} item */
+function item({ value, opaque }) {
+  const start = value.slice(0, ITEM_CHARACTERS).replace(/\p{Surrogate}$/u, "");
+  const notes = [
+    ...(opaque ? ["Opaque bytes."] : []),
+    ...(start.length < value.length ? [`Cut short: ${figure(value.length - start.length)} more characters.`] : []),
+  ];
+  return [make("code", "item", start), ...notes.map((note) => make("p", "quiet more", note))];
+}
+
+/** @param {Inspection} inspection */
+function silence(inspection) {
+  return inspection.unreachable.map((part) => make("p", "warn", `No answer from ${part}.`));
+}
