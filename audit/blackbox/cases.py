@@ -3,7 +3,6 @@
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from itertools import permutations
 
 from .clients import Role
 from .meanings import (Meaning, alternates, buffer, carries, conserves, in_turn, latest, loses_only_unread,
@@ -23,7 +22,7 @@ class Case:
     timed: bool = False  # Its puts are always enabled, so a wait is the cluster's own.
     waiting_port: str = ""  # Requests always wait here, and the first role sets off the steps that must heed them.
     is_moved: bool = False  # Redeploys move it although it is timed, and its puts are not timed meanwhile.
-    rewrites: list[str] = field(default_factory=list)  # Other texts with the same meaning, which redeploys draw from.
+    rewrites: list[str] = field(default_factory=list)  # Other texts with the same meaning, which redeploys use in turn.
 
 
 def treo(ports: str, body: str) -> str:
@@ -111,14 +110,15 @@ def _tenants(order: Sequence[str]) -> str:
     """Alike instances, which differ only in the ports that they serve. `spare` is never used."""
     ports = ", ".join(f"{name}In, {name}Out" for name in sorted(order))
     lanes = " ".join(f"lane({name}In, {name}Out)" for name in order)
-    return f"import reo.fifo;\nlane(a, b) {{ fifo<4>(a, m) fifo<4>(m, b) }}\nmain({ports}) {{ {lanes} }}\n"
+    return ("import reo.fifo;\nimport reo.sync;\nlane(a, b) { sync(a, x) fifo<8>(x, y) sync(y, b) }\n"
+            f"main({ports}) {{ {lanes} }}\n")
 
 
 _TENANTS = Case(
     "tenants", _tenants("pq"),
     [role for name in "pq" for role in (_put(f"{name}In"), _take(f"{name}Out", pause_s=0.1))],
     [shapes("pIn", "pOut", "qIn", "qOut"), buffer("pIn", "pOut", 8), buffer("qIn", "qOut", 8)], {"p*": "a", "q*": "b"},
-    rewrites=[_tenants(order) for names in (["p", "q"], ["p", "q", "spare"]) for order in permutations(names)])
+    rewrites=[_tenants(order.split()) for order in ("q p", "spare q p", "p spare q", "p q")])
 
 CASES = [replace(case, name=f"{case.name}-cut") for case in _CUT] + [
     replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + _TIMED + [_TENANTS]

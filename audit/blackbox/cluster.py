@@ -34,6 +34,11 @@ class Ran:
             return {}
 
 
+def _rules(sites: dict[str, str], spread: str) -> list[dict[str, Any]]:
+    rules: list[dict[str, Any]] = [{"nodes": nodes, "site": site} for nodes, site in sites.items()]
+    return [*rules, {"nodes": spread, "spread": True}] if spread else rules
+
+
 class Cluster:
     def __init__(self, folder: Path, port: int, size: int, launcher: str) -> None:
         self.folder = folder
@@ -118,12 +123,17 @@ class Cluster:
     async def deploy(self, name: str, treo: str, sites: dict[str, str], spread: str = "") -> None:
         """The main component of `treo` is called `main`."""
         arguments = ["deploy", self.write(f"main.{name}.treo", treo), "--name", name, "--yes"]
-        rules: list[dict[str, Any]] = [{"nodes": nodes, "site": site} for nodes, site in sites.items()]
-        if spread:
-            rules.append({"nodes": spread, "spread": True})
-        if rules:
+        if rules := _rules(sites, spread):
             arguments += ["--placement", self.write(f"{name}.yaml", json.dumps(rules))]
         await self.must(*arguments)
+
+    async def move(self, name: str, sites: dict[str, str], spread: str) -> None:
+        """Over HTTP, so that the change takes nearly all of the call's time."""
+        connector = (await self.endpoints[0].call("describe", {"connector": name})).fields.get("connector")
+        request = {"name": name, "connector": connector, "placement": _rules(sites, spread), "confirm": True}
+        reply = await self.endpoints[0].call("deploy", request, 120)
+        if reply.status != 200:
+            raise Stuck(f"a new placement of {name} got {reply.status} {reply.fields}")
 
     async def status(self) -> dict[str, Any]:
         return (await self.endpoints[0].call("status", {})).fields

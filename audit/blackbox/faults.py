@@ -44,7 +44,10 @@ async def inject_faults(cluster: Cluster, record: Record, plan: Plan, random: Ra
         await asyncio.sleep(random.uniform(1, 2))
         fault = Fault(kind, victims, now(), float("inf"), float("inf"), os.getloadavg()[0])
         record.faults.append(fault)
-        await _suffer(cluster, plan.cases, kind, victims, random)
+        if kind == "redeploy":
+            await _redeploy(cluster, plan.cases, record, random)
+        else:
+            await _suffer(cluster, kind, victims, random)
         fault.lifted = now()
         await cluster.require_intact()
         await cluster.await_health()
@@ -87,7 +90,7 @@ async def _leader_and_followers(cluster: Cluster, cases: list[Case], random: Ran
     return [fragment["server"], *(name for name in fragment["copies"] if name != fragment["server"])]
 
 
-async def _suffer(cluster: Cluster, cases: list[Case], kind: str, victims: list[str], random: Random) -> None:
+async def _suffer(cluster: Cluster, kind: str, victims: list[str], random: Random) -> None:
     hold_s = random.uniform(3, 5)
     if kind.startswith("pause"):
         cluster.signal(victims, SIGSTOP)
@@ -95,8 +98,6 @@ async def _suffer(cluster: Cluster, cases: list[Case], kind: str, victims: list[
             await asyncio.sleep(hold_s)
         finally:
             cluster.signal(victims, SIGCONT)
-    elif kind == "redeploy":
-        await _move_connectors(cluster, cases, random)
     elif kind == "hoard":
         await hoard(cluster)
     elif kind == "crowd":
@@ -112,12 +113,22 @@ async def _suffer(cluster: Cluster, cases: list[Case], kind: str, victims: list[
         await _crash(cluster, kind, victims, hold_s)
 
 
-async def _move_connectors(cluster: Cluster, cases: list[Case], random: Random) -> None:
-    """A change must keep every item, cell and outcome, so the record is judged as if nothing had changed."""
-    movable = [case for case in cases if case.sites and (case.is_moved or not case.timed)]
-    await asyncio.gather(*(cluster.deploy(case.name, random.choice(case.rewrites or [case.treo]),
-                                          {node: random.choice("abc") for node in case.sites}, case.spread)
-                           for case in movable))
+async def _redeploy(cluster: Cluster, cases: list[Case], record: Record, random: Random) -> None:
+    """A change must keep every item, cell, outcome and saved request, so it is judged as if nothing had changed."""
+    turn = sum(fault.kind == "redeploy" for fault in record.faults[:-1])
+    slots = asyncio.Semaphore(3)
+
+    async def change(case: Case, sites: dict[str, str]) -> None:
+        async with slots:
+            began = now()
+            if case.rewrites:
+                await cluster.deploy(case.name, case.rewrites[turn % len(case.rewrites)], sites, case.spread)
+            else:
+                await cluster.move(case.name, sites, case.spread)
+            record.faults[-1].changes[case.name] = [began, now()]
+
+    await asyncio.gather(*(change(case, {node: random.choice("abc") for node in case.sites})
+                           for case in cases if case.sites and (case.is_moved or not case.timed)))
 
 
 async def _partition(cluster: Cluster, kind: str, victims: list[str], hold_s: float) -> None:

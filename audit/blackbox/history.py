@@ -11,7 +11,7 @@ class History:
     def __init__(self, name: str, operations: list[Operation], faults: list[Fault]) -> None:
         self.name = name
         self.operations = operations
-        self.faults = faults
+        self.faults = [felt for fault in faults if (felt := fault.as_felt_by(name))]
         self.findings: list[Finding] = []
         self.steps: dict[str | None, list[Operation]] = defaultdict(list)
         self._predecessors: dict[str | None, dict[str | None, str]] = defaultdict(dict)

@@ -2,7 +2,7 @@
 
 import json
 from collections import defaultdict
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -33,11 +33,21 @@ class Fault:
     lifted: float
     recovered: float
     machine_load: float
+    changes: dict[str, list[float]] = field(default_factory=dict)  # When a redeploy began and ended each change.
 
     @property
     def is_blackout(self) -> bool:
         """Whether a shard may be left without two healthy copies."""
         return self.kind.endswith(("-all", "-three"))
+
+    def as_felt_by(self, connector: str) -> "Fault | None":
+        """A redeploy concerns only the connectors that it changes, each while its own change lasts."""
+        if self.kind != "redeploy":
+            return self
+        if connector not in self.changes:
+            return None
+        began, ended = self.changes[connector]
+        return replace(self, began=began, lifted=ended, recovered=ended)
 
     def overlaps(self, start: float, end: float) -> bool:
         return start < self.recovered and self.began < end

@@ -18,7 +18,7 @@ def _waits(case: Case, history: History) -> Iterator[tuple[Operation, float]]:
              for take, successor in pairwise(takes) for exchange in take.exchanges for fault in history.faults
              if exchange.server in fault.victims and fault.overlaps(exchange.sent, exchange.ended)
              and successor.sent < exchange.ended and not is_saved(history, exchange, fault.began)]
-    moves = [fault for fault in history.faults if fault.kind == "redeploy" and case.is_moved]
+    moves = [fault for fault in history.faults if fault.kind == "redeploy"]
     ports = {role.port for role in case.roles if role.method == "put" and role.shuns}
     next_served = float("inf")  # The take that gets this put's item or, if that is lost, the next one that flows.
     for put in reversed([each for each in history.operations if each.port in ports]):
