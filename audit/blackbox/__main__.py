@@ -61,9 +61,9 @@ async def _run(options: argparse.Namespace, folder: Path, record: Record) -> lis
             findings += await run_probes(cluster)
         if options.only != "probes":
             plan = Plan(suite.cases, options.faults, options.seconds, options.targets)
-            await drive(cluster, record, plan, options.seed, str(options.launcher.resolve()))
+            await drive(cluster, record, plan, options.seed, str(options.launcher.resolve()), findings)
     except Stuck as stuck:
-        findings.append(Finding("progress", str(stuck)))
+        findings.append(Finding("progress", f"{stuck}. The run ends undrained, so items and steps will seem lost."))
     finally:
         await cluster.down()
         record.save(folder / "record.jsonl")

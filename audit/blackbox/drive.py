@@ -9,7 +9,7 @@ from random import Random
 from .clients import Client
 from .cluster import ROOT, Cluster, Stuck
 from .faults import Plan, inject_faults, upgrade
-from .record import Record
+from .record import Finding, Record
 from .streaming import StreamingClient
 from .wire import now
 
@@ -17,7 +17,7 @@ CALM_S = 10
 DRAIN_S = 60
 
 
-async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int, launcher: str) -> None:
+async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int, launcher: str, findings: list[Finding]) -> None:
     await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites, case.spread) for case in plan.cases))
     clients = [(case, (StreamingClient if role.streams else Client)(cluster, record, case.name, role, f"c{i}", seed))
                for case in plan.cases for role in case.roles for i in range(role.clients)]
@@ -27,7 +27,15 @@ async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int, launche
             await asyncio.sleep(CALM_S)
             if cluster.launcher != launcher:
                 await upgrade(cluster, record, launcher, Random(seed))
-            await inject_faults(cluster, record, plan, Random(seed))
+            try:
+                await inject_faults(cluster, record, plan, Random(seed))
+            except Stuck as stuck:
+                # The clients go on to the end, since a record that is cut short looks full of lost items.
+                findings.append(Finding("progress", str(stuck)))
+                fault = record.faults[-1]
+                await cluster.up()
+                fault.lifted = fault.recovered = now()
+                cluster.shunned = []
             await asyncio.sleep(CALM_S)
         readers = [client for case, client in clients if client.role.method == "take" and case.runs_dry]
         await _stop({client: task for client, task in tasks.items() if client not in readers})
