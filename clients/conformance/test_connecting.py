@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+import time
 from contextlib import suppress
 
 from cluster import Cluster
@@ -75,13 +76,14 @@ class Connecting(Case):
             for host in ("127.0.0.1", "127.0.0.2"):
                 with self.subTest(driver.language, host=host), socket.create_server((host, 0)) as listener:
                     listener.settimeout(PATIENCE_SECONDS)
-                    # The handshake must end first, or a client that gave up would look like one that refused.
                     self.cluster.connect(driver, cluster=f"{host}:{listener.getsockname()[1]}", connectTimeoutMs=4000)
+                    gives_up = time.monotonic() + 4
                     driver.send("open", session="stand-in", kind="writer", port="lanes/in[1]")
                     heard = b""
                     with listener.accept()[0] as plain, suppress(ssl.SSLError, ConnectionError):
                         with tls.wrap_socket(plain, server_side=True) as secured:
                             heard = secured.recv(3)
+                    self.assertLess(time.monotonic(), gives_up, "a client that gave up looks like one that refused")
                     with self.rejects("UNREACHABLE"):
                         driver.receive()
                     self.assertEqual(heard, b"PRI" if host == "127.0.0.1" else b"")
