@@ -111,10 +111,13 @@ final class Witness {
     }
 
     void awaitExit(String server) {
-        await().atMost(Cli.PATIENCE)
-                .until(() -> ProcessHandle.of(cluster.server(server).pid())
-                        .flatMap(process -> process.info().arguments())
-                        .isEmpty());
+        await().atMost(Cli.PATIENCE).until(() -> !isRunning(server));
+    }
+
+    boolean isRunning(String server) {
+        return ProcessHandle.of(cluster.server(server).pid())
+                .flatMap(process -> process.info().arguments())
+                .isPresent();
     }
 
     /** Checks all runs as one history, so that an item which comes back in a later run is found too. */
