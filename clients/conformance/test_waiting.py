@@ -1,0 +1,98 @@
+"""What becomes of a take behind a lossy when its client gives up a silent socket, closes or dies."""
+
+import json
+import socket
+import threading
+import time
+import unittest
+from contextlib import ExitStack, suppress
+
+from cluster import Cluster, wait_until
+from driver import DRIVERS, Driver, as_json
+
+_HOUR_MS = 3_600_000
+_TAPS = "import reo.lossy; taps(in[1..4], out[1..4]) { for i = 1..4 { lossy(in[i], out[i]) } }"
+
+
+class Relay:
+    """Carries connections to one server. While it is cut, it takes no new ones and keeps what the client sends."""
+
+    def __init__(self, port: int) -> None:
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.cut = False
+        self.given_up = threading.Event()
+        self._port = port
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                client, _ = self.listener.accept()
+                if self.cut:
+                    client.close()
+                else:
+                    server = socket.create_connection(("127.0.0.1", self._port))
+                    threading.Thread(target=self._requests, args=(client, server), daemon=True).start()
+                    threading.Thread(target=self._responses, args=(server, client), daemon=True).start()
+
+    def _requests(self, client: socket.socket, server: socket.socket) -> None:
+        """What was kept reaches the server once the client has closed, as after a partition."""
+        kept = b""
+        with suppress(OSError):
+            while data := client.recv(1 << 16):
+                if self.cut:
+                    kept += data
+                else:
+                    server.sendall(data)
+        with suppress(OSError):
+            server.sendall(kept)
+            server.shutdown(socket.SHUT_WR)
+        self.given_up.set()
+
+    def _responses(self, server: socket.socket, client: socket.socket) -> None:
+        with server, client, suppress(OSError):
+            while data := server.recv(1 << 16):
+                if not self.cut:
+                    client.sendall(data)
+
+
+class Waiting(unittest.TestCase):
+    def setUp(self) -> None:
+        self.running = ExitStack()
+        self.addCleanup(self.running.close)
+        self.cluster = self.running.enter_context(Cluster(1, tls=False))
+        (self.cluster.folder / "taps.treo").write_text(_TAPS)
+        self.cluster.run("deploy", "taps.treo")
+        self.drivers = {lane: Driver(language) for lane, language in enumerate(DRIVERS, 1)}
+        for driver in self.drivers.values():
+            self.running.callback(driver.crash)
+
+    def test_giving_up_a_silent_socket_withdraws_nothing_and_dying_does(self) -> None:
+        relays = {lane: Relay(self.cluster.ports["a"]) for lane in self.drivers}
+        readers = {}
+        for lane, driver in self.drivers.items():
+            listener = self.running.enter_context(relays[lane].listener)
+            self.cluster.connect(driver, cluster=f"127.0.0.1:{listener.getsockname()[1]}")
+            readers[lane] = driver.reader(f"taps/out[{lane}]", client="monitor")
+            readers[lane].send("take", timeoutMs=_HOUR_MS)
+        wait_until("the takes wait", lambda: self._waiting() == len(readers))
+        for relay in relays.values():
+            relay.cut = True
+        wait_until("the sockets are given up", lambda: all(relay.given_up.is_set() for relay in relays.values()))
+        time.sleep(1)
+
+        for lane, reader in readers.items():
+            with self.subTest(reader.driver.language):
+                self.cluster.run("put", f"taps/in[{lane}]", '"precious"')
+                relays[lane].cut = False
+                self.assertEqual(reader.driver.receive()["value"], as_json("precious"))
+                reader.send("take", timeoutMs=_HOUR_MS)
+
+        wait_until("the next takes wait", lambda: self._waiting() == len(readers))
+        for driver in self.drivers.values():
+            driver.crash()
+        wait_until("they are withdrawn", lambda: self._waiting() == 0)
+
+    def _waiting(self) -> int:
+        ports = json.loads(self.cluster.run("inspect", "taps", "--json"))["ports"]
+        return sum(client["waiting"] for port in ports for client in port["clients"])
