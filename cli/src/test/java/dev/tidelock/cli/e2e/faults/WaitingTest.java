@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.cli.e2e.Cli;
 import dev.tidelock.cli.e2e.TestCluster;
+import dev.tidelock.client.Outcome;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.Tidelock;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,7 +52,7 @@ class WaitingTest {
 
     private final Witness witness = new Witness(cluster, Witness.SMALL_QUAYMARK);
     private int clients;
-    private String client = "";
+    private String client = "client-0";
 
     WaitingTest() throws IOException, InterruptedException {}
 
@@ -61,8 +63,12 @@ class WaitingTest {
 
     @BeforeEach
     void startAfresh() throws IOException, InterruptedException {
-        client = "client-" + ++clients;
         recover();
+        // What a failed test left waiting would fail the next.
+        for (String port : List.of("out", "high")) {
+            cluster.post(HEALTHY, "forget", "{\"port\": \"tap/%s\", \"client\": \"%s\"}".formatted(port, client));
+        }
+        client = "client-" + ++clients;
     }
 
     @ParameterizedTest
@@ -147,13 +153,17 @@ class WaitingTest {
 
     @Test
     void aLibraryThatIsClosedWithdraws() throws Exception {
+        List<CompletableFuture<Outcome>> outcomes;
         try (Tidelock library = cluster.connect()) {
-            var _ = library.reader("tap/out", client).takeAsync(Duration.ofMillis(HOUR_MS));
-            var _ = library.writer("tap/high", client).putAsync(Payload.json("\"high\""), Duration.ofMillis(HOUR_MS));
-            awaitWaiting("out", 1);
-            awaitWaiting("high", 1);
+            Duration hour = Duration.ofMillis(HOUR_MS);
+            outcomes = List.of(
+                    library.reader("tap/out", client).takeAsync(hour),
+                    library.writer("tap/high", client).putAsync(Payload.json("\"high\""), hour));
+            awaitSaved("out");
+            awaitSaved("high");
         }
-        assertThatNeitherCounts();
+        assertThat(outcomes).allMatch(outcome -> outcome.join() instanceof Outcome.Refused);
+        assertThatTheMergerGives("low");
     }
 
     @Test

@@ -52,7 +52,7 @@ final class Witness {
     void deploy(String name, String treo, String placement) throws IOException {
         Path file = Files.writeString(cluster.directory().resolve(name + ".treo"), treo);
         Path rules = Files.writeString(cluster.directory().resolve(name + ".yaml"), placement);
-        cluster.cli().ok("deploy", file, "--placement", rules, "--connect-timeout=2m");
+        cluster.cli().ok("deploy", file, "--placement", rules, "--yes", "--connect-timeout=2m");
     }
 
     /** Begins the fault a second into a run of the workload, and then checks that every put completed correctly. */
