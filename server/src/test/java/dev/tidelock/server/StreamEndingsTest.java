@@ -48,11 +48,11 @@ class StreamEndingsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aHalfCloseWithdraws(boolean reconnects) throws Exception {
+    @CsvSource({"false, close", "true, detach"})
+    void soDoesAHalfClose(boolean reconnects, String ending) throws Exception {
         try (RawStream stream = open(reconnects, CallOptions.DEFAULT)) {
             stream.halfClose();
-            assertThat(shard.next()).isEqualTo("close");
+            assertThat(shard.next()).isEqualTo(ending);
         }
     }
 

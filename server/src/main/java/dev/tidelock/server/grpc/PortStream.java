@@ -275,7 +275,8 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onHalfClose() {
-        endSession(true);
+        // Node half-closes a stream on its way to cancelling it.
+        endSession(!reconnects);
         onReady();
     }
 

@@ -240,11 +240,13 @@ class WaitingTest {
             }
         }
         witness.restartAndAwaitHealth();
-        witness.awaitStatus(HEALTHY, status -> assertThat(status.connectors())
-                .filteredOn(connector -> connector.name().equals("tap"))
-                .flatMap(connector -> connector.fragments())
-                .isNotEmpty()
-                .allMatch(fragment -> LEADER.equals(fragment.server())));
+        witness.awaitStatus(
+                HEALTHY,
+                status -> assertThat(status.connectors())
+                        .filteredOn(connector -> connector.name().equals("tap"))
+                        .flatMap(connector -> connector.fragments())
+                        .isNotEmpty()
+                        .allMatch(fragment -> LEADER.equals(fragment.server())));
     }
 
     /** Whatever a leader answers waits for the commit of all that it had taken in. */
