@@ -17,7 +17,8 @@ CALM_S = 10
 DRAIN_S = 60
 
 
-async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int, launcher: str, findings: list[Finding]) -> None:
+async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int, launcher: str,
+                findings: list[Finding]) -> None:
     await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites, case.spread) for case in plan.cases))
     clients = [(case, (StreamingClient if role.streams else Client)(cluster, record, case.name, role, f"c{i}", seed))
                for case in plan.cases for role in case.roles for i in range(role.clients)]

@@ -4,7 +4,7 @@ import asyncio
 
 from .cases import treo
 from .cluster import Cluster
-from .wire import Endpoint, Reply
+from .wire import Reply
 
 _LARGE = "x" * 900_000
 
@@ -21,12 +21,14 @@ async def hoard(cluster: Cluster) -> None:
 
 
 async def crowd(cluster: Cluster, hold_s: float, name: str) -> None:
-    """Large puts wait through every server for a reader that never comes. They may be refused."""
-    async def put(endpoint: Endpoint, index: int) -> Reply:
-        await asyncio.sleep(index / 30)  # Or this process would be what delays the timed clients.
-        return await endpoint.call("put", {"port": f"{name}/in", "client": f"{endpoint.name}-{index}", "seq": 1,
+    """Large puts wait through one server for a reader that never comes. They may be refused."""
+    endpoint = cluster.endpoints[0]
+
+    async def put(index: int) -> Reply:
+        await asyncio.sleep(index / 50)  # Or this process would be what delays the timed clients.
+        return await endpoint.call("put", {"port": f"{name}/in", "client": f"c{index}", "seq": 1,
                                            "value": _LARGE, "timeoutMs": int(1000 * hold_s)}, hold_s + 5)
 
     await cluster.deploy(name, treo("in, out", "sync(in, out)"), {})
-    await asyncio.gather(*(put(endpoint, index) for endpoint in cluster.endpoints for index in range(60)))
+    await asyncio.gather(*map(put, range(100)))
     await cluster.must("undeploy", name)
