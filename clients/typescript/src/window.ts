@@ -24,6 +24,7 @@ export type Caller = (word: Word) => void;
 export class Operation {
   seq = 0;
   unsent = true;
+  firstSentAtMs: number | undefined;
   /** How it settled. */
   word: Word | undefined;
   reported = false;
@@ -127,12 +128,17 @@ export class Window {
       }
       deadlineMs = Math.max(deadlineMs, operation.deadlineMs);
       operation.unsent = false;
+      operation.firstSentAtMs ??= nowMs;
     }
     const count = this.#sendFrom - head.seq;
     this.unsent -= count;
     // The cluster times each arrival afresh, so a repeat carries only what is left.
     const leftMs = Math.max(0, Math.ceil(deadlineMs - nowMs));
-    const run = { firstSeq: head.seq, timeoutMs: leftMs === Infinity ? null : Math.min(MAX_TIMEOUT_MS, leftMs) };
+    const run = {
+      firstSeq: head.seq,
+      timeoutMs: leftMs === Infinity ? null : Math.min(MAX_TIMEOUT_MS, leftMs),
+      waitedMs: Math.min(MAX_TIMEOUT_MS, Math.floor(nowMs - (head.firstSentAtMs ?? nowMs))),
+    };
     if (head.value === undefined) {
       request.takes ??= [];
       request.takes.push({ ...run, count });

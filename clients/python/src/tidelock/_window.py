@@ -37,7 +37,18 @@ class Promise(Protocol):
 
 
 class Operation:
-    __slots__ = ("seq", "value", "promise", "deadline", "give_up_at", "unsent", "word", "reported", "inherited")
+    __slots__ = (
+        "seq",
+        "value",
+        "promise",
+        "deadline",
+        "give_up_at",
+        "unsent",
+        "first_sent_at",
+        "word",
+        "reported",
+        "inherited",
+    )
 
     def __init__(self, value: Payload | None, promise: Promise | None, deadline: float) -> None:
         self.value = value
@@ -50,6 +61,7 @@ class Operation:
         # When the caller is told that the outcome is unknown.
         self.give_up_at = deadline + GRACE_SECONDS
         self.unsent = True
+        self.first_sent_at: float | None = None
         # How it settled.
         self.word: Outcome | TidelockError | None = None
         self.reported = False
@@ -128,6 +140,7 @@ class Window:
         values = []
         seq = head.seq
         deadline = head.deadline
+        waited = 0 if head.first_sent_at is None else now - head.first_sent_at
         while free_bytes > 0:
             operation = self.operations.get(seq)
             if operation is None or not operation.unsent or not earliest <= operation.deadline <= latest:
@@ -140,6 +153,8 @@ class Window:
             if operation.deadline > deadline:
                 deadline = operation.deadline
             operation.unsent = False
+            if operation.first_sent_at is None:
+                operation.first_sent_at = now
             seq += 1
         self.unsent -= seq - head.seq
         self._send_from = seq
@@ -148,6 +163,7 @@ class Window:
             run = request.puts.add(first_seq=head.seq, values=values, opaque=opaque)
         else:
             run = request.takes.add(first_seq=head.seq, count=seq - head.seq)
+        run.waited_ms = min(_MAX_TIMEOUT_MILLIS, int(waited * 1000))
         if deadline != NEVER:
             # The cluster times each arrival afresh, so a repeat carries only what is left.
             run.timeout_ms = min(_MAX_TIMEOUT_MILLIS, max(0, math.ceil((deadline - now) * 1000)))

@@ -17,7 +17,11 @@ public final class Absences {
     private static final int VISITS = 2;
 
     private final Circuit circuit;
+    private final boolean hasPriority;
     private final BitSet reachedAtoms = new BitSet();
+
+    /** Priority mergers whose low input a rival may use. */
+    private final BitSet passedOver = new BitSet();
 
     /** Wires that are still to be followed, to their atom or to their node. */
     private final IntList toAtoms = new IntList();
@@ -33,16 +37,17 @@ public final class Absences {
 
     private Absences(Circuit circuit) {
         this.circuit = circuit;
+        hasPriority = circuit.has(Kind.PRIORITY_MERGER);
         atomVisits = new int[2 * circuit.atoms];
         nodeVisits = new int[2 * circuit.nodes];
     }
 
-    /** The names of such ports in fragments of one region. Anything may lie beyond a cut whose other half is missing. */
-    public static Set<String> portsIn(List<Fragment> fragments, boolean wholeRegion) {
+    /** The names of such ports, given all the fragments of one region. */
+    public static Set<String> portsIn(List<Fragment> fragments) {
         Set<String> ports = new TreeSet<>();
         List<End> ends =
                 fragments.stream().flatMap(fragment -> fragment.ends().stream()).toList();
-        BitSet reached = !wholeRegion || fragments.stream().anyMatch(Absences::hasRivals)
+        BitSet reached = fragments.stream().anyMatch(Absences::hasRivals)
                 ? new Absences(new Circuit(fragments)).search()
                 : new BitSet();
         for (int index = 0; index < ends.size(); index++) {
@@ -54,7 +59,8 @@ public final class Absences {
         return ports;
     }
 
-    private static boolean hasRivals(Fragment fragment) {
+    /** Whether it has a channel that can make a reason of a port elsewhere in its region. */
+    public static boolean hasRivals(Fragment fragment) {
         return fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
                 .anyMatch(primitive ->
@@ -62,11 +68,11 @@ public final class Absences {
     }
 
     private BitSet search() {
-        boolean mayLose = circuit.has(Kind.LOSSY) || circuit.terminals > circuit.ends;
+        boolean mayLose = circuit.has(Kind.LOSSY);
         for (int atom = circuit.ends; atom < circuit.atoms; atom++) {
             Kind kind = circuit.kind[atom];
             // A rival may use a wider rule than the step that it rules out.
-            if (atom < circuit.terminals || (kind == Kind.RULES && mayLose)) {
+            if (kind == Kind.RULES && mayLose) {
                 leave(circuit.firstWire[atom], circuit.firstWire[atom + 1], Circuit.NONE);
             } else if (kind == Kind.LOSSY) {
                 toNodes.add(circuit.firstOutput[atom]);
@@ -80,6 +86,10 @@ public final class Absences {
             } else {
                 visitAtom(toAtoms.removeLast());
             }
+        }
+        // Priorities that oppose each other are waived if the whole region has no other step.
+        if (passedOver.cardinality() > 1) {
+            reachedAtoms.set(0, circuit.ends);
         }
         return reachedAtoms;
     }
@@ -111,9 +121,16 @@ public final class Absences {
 
     private void visitAtom(int wire) {
         int atom = circuit.atomOf[wire];
+        Kind kind = circuit.kind[atom];
         reachedAtoms.set(atom);
+        if (kind == Kind.PRIORITY_MERGER && wire != circuit.firstWire[atom]) {
+            passedOver.set(atom);
+        }
         if (isNew(wire, followedToAtom, atomVisits, atom)) {
-            Kind kind = circuit.kind[atom];
+            // A blocked filter is no reason against a high input if any item that can reach it would be dropped.
+            if (kind == Kind.FILTER && hasPriority) {
+                toNodes.add(circuit.firstWire[atom]);
+            }
             if (!circuit.isInput(wire) || kind == Kind.SYNC_DRAIN || kind == Kind.RULES) {
                 leave(circuit.firstWire[atom], circuit.firstOutput[atom], wire);
             }

@@ -1,5 +1,6 @@
 package dev.tidelock.client;
 
+import com.google.common.primitives.Ints;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Takes;
@@ -39,6 +40,7 @@ final class Window {
         long sentNanos;
 
         boolean unsent;
+        boolean repeated;
         boolean inFlight;
         boolean settled;
         boolean toldUnknown;
@@ -125,6 +127,7 @@ final class Window {
         slot.submittedNanos = nowNanos;
         slot.timeoutNanos = timeoutNanos;
         slot.unsent = true;
+        slot.repeated = false;
         slot.settled = false;
         slot.toldUnknown = false;
         slot.released = false;
@@ -167,6 +170,7 @@ final class Window {
         Slot slot = slot(seq);
         if (!slot.settled && !slot.unsent) {
             slot.unsent = true;
+            slot.repeated = true;
             unsent++;
             sendFrom = Math.min(sendFrom, seq);
         }
@@ -203,7 +207,10 @@ final class Window {
                 timeoutMillis = Math.max(timeoutMillis, millis);
                 slot.unsent = false;
             }
-            addRun(request, puts, start, (int) (sendFrom - start), timeoutMillis);
+            int waitedMillis = head.repeated
+                    ? Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(nowNanos - head.submittedNanos))
+                    : 0;
+            addRun(request, puts, start, (int) (sendFrom - start), timeoutMillis, waitedMillis);
             count += (int) (sendFrom - start);
         }
         unsent -= count;
@@ -216,15 +223,21 @@ final class Window {
     }
 
     private static void addRun(
-            Request.Builder request, Puts.@Nullable Builder puts, long firstSeq, int count, long timeoutMillis) {
+            Request.Builder request,
+            Puts.@Nullable Builder puts,
+            long firstSeq,
+            int count,
+            long timeoutMillis,
+            int waitedMillis) {
         if (puts != null) {
             if (timeoutMillis != NO_TIMEOUT) {
                 puts.setTimeoutMs((int) timeoutMillis);
             }
-            request.addPuts(puts.setFirstSeq(firstSeq));
+            request.addPuts(puts.setFirstSeq(firstSeq).setWaitedMs(waitedMillis));
             return;
         }
-        Takes.Builder takes = Takes.newBuilder().setFirstSeq(firstSeq).setCount(count);
+        Takes.Builder takes =
+                Takes.newBuilder().setFirstSeq(firstSeq).setCount(count).setWaitedMs(waitedMillis);
         if (timeoutMillis != NO_TIMEOUT) {
             takes.setTimeoutMs((int) timeoutMillis);
         }

@@ -187,7 +187,7 @@ final class Assembler {
                 finished.add(Simplifier.finish(draft, finished.size()));
                 fragments.computeIfAbsent(draft.shard, _ -> new ArrayList<>()).add(finished.getLast());
             }
-            for (String port : Absences.portsIn(finished, true)) {
+            for (String port : Absences.portsIn(finished)) {
                 savingPorts
                         .computeIfAbsent(portShards.get(port), _ -> new ArrayList<>())
                         .add(port);

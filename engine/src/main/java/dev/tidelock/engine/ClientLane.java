@@ -27,6 +27,7 @@ final class ClientLane extends Lane {
 
     private final KeptOutcomes kept;
     private final @Nullable DurableWaiting durable;
+    private final long firstSeq;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
@@ -48,9 +49,9 @@ final class ClientLane extends Lane {
         this.kept = new KeptOutcomes(this);
         this.sweep = new Chore(part.context.sweeping::add, this::sweep);
         this.cursor = ledger.nextSeq();
+        this.firstSeq = cursor;
         // A redeploy may have left saved requests at a port that no longer needs them saved.
-        boolean saves = part.savesRequestsAt(port.definition.name())
-                || !ledger.savedRequests().isEmpty();
+        boolean saves = port.savesRequests() || !ledger.savedRequests().isEmpty();
         this.durable = saves ? new DurableWaiting(this) : null;
         kept.weigh();
     }
@@ -63,17 +64,10 @@ final class ClientLane extends Lane {
         forgetIfBlank();
     }
 
-    /** The part has stopped running. Saved requests stay in its log, unless it is discarded. */
+    /** The part has stopped running. Saved requests stay in its log. */
     void stop() {
         endSessions(Problem.NO_SUCH_PORT, "the connector is being changed");
         withdrawDetached();
-        if (durable != null && !part.isAlive()) {
-            durable.discard();
-        }
-    }
-
-    boolean savesRequests() {
-        return durable != null;
     }
 
     void saveChanges() {
@@ -133,6 +127,17 @@ final class ClientLane extends Lane {
         }
         if (durable != null) {
             durable.asked(seq, timeoutNanos);
+        }
+    }
+
+    /** It waits for the turn, in which the time is known. */
+    void restorePlace(long seq, long waitedNanos) {
+        if (seq == firstSeq) {
+            part.context.timers.after(0, () -> {
+                if (cursor == seq) {
+                    backdate(waitedNanos);
+                }
+            });
         }
     }
 

@@ -40,6 +40,10 @@ final class Context {
     final Deque<Runnable> closing = new ArrayDeque<>();
 
     private final Map<Counter, long[]> counts = new EnumMap<>(Counter.class);
+
+    /** Far enough back that whatever has waited since before this term still has a positive ticket. */
+    private final long ticketOriginNanos;
+
     private List<Runnable> afterCommit = new ArrayList<>();
     private boolean recordIsUrgent;
     private long lingerUntilNanos = Long.MAX_VALUE;
@@ -55,15 +59,17 @@ final class Context {
         this.links = new Links(store.shard(), term, listener);
         this.budget = new Budget(this);
         this.nowNanos = nowNanos;
+        this.ticketOriginNanos = nowNanos - Long.MAX_VALUE / 2;
     }
 
     int shard() {
         return self.shard();
     }
 
-    /** The logical clock by which requests are served longest-waiting first. */
+    /** The clock by which requests are served longest-waiting first. It follows the time, and never gives a tie. */
     long ticket() {
-        return ++tickets;
+        tickets = Math.max(tickets + 1, nowNanos - ticketOriginNanos);
+        return tickets;
     }
 
     RoundId newRound(int region) {

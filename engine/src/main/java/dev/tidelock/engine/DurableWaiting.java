@@ -65,7 +65,8 @@ final class DurableWaiting {
 
     /** A part that has stopped lets go of the requests in its memory, and keeps those in its log as they are. */
     void changed(long seq) {
-        if (!lane.part.isRunning() || (seq >= firstChanged && seq < pastChanged)) {
+        boolean matters = lane.port.savesRequests() || ledger.savedTerms(seq) != null;
+        if (!matters || !lane.part.isRunning() || (seq >= firstChanged && seq < pastChanged)) {
             return;
         }
         if (seq != pastChanged) {
@@ -93,11 +94,6 @@ final class DurableWaiting {
             }
         }
         firstChanged = pastChanged;
-    }
-
-    /** The part will never run again. */
-    void discard() {
-        ledger.savedRequests().forEach(run -> write(run.firstSeq(), run.lastSeq(), null));
     }
 
     /** A session has come or gone. The lease runs while the client has none. */

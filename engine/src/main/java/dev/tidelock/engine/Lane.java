@@ -31,6 +31,7 @@ abstract class Lane {
     // Kept by the region's offers: the parent knows of the positions below this index.
     long offered = Long.MIN_VALUE;
     boolean unreported;
+    boolean ageUnreported;
 
     Lane(LiveEnd end, int id) {
         this.end = end;
@@ -67,6 +68,18 @@ abstract class Lane {
             end.changed();
         }
         end.region.offers.report(this);
+    }
+
+    /** Its first free position has waited so long, partly before this leader knew of it. */
+    void backdate(long waitedNanos) {
+        long earlier = end.region.context.ticket() - waitedNanos;
+        if (isFree() && earlier < since) {
+            end.unlist(this);
+            end.list(this, earlier);
+            ageUnreported = true;
+            end.region.offers.report(this);
+            end.changed();
+        }
     }
 
     /** A step uses {@code index}, and the lane goes behind the others. */

@@ -2,7 +2,6 @@ package dev.tidelock.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Absences;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -10,11 +9,9 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Fragment;
-import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,7 +38,6 @@ final class LivePart {
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
     private final Map<String, BufferHalf> halves = new LinkedHashMap<>();
     private final Set<Region> resting = new LinkedHashSet<>();
-    private final Set<String> savingPorts;
     private final Chore rest;
     private long idleSteps;
     private boolean removed;
@@ -51,13 +47,14 @@ final class LivePart {
         this.store = store;
         store.sharing().count(store.ends());
         this.account = context.budget.new Account(store.sharing());
-        this.savingPorts = savingPorts(store.part());
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
         Map<String, Buffer> buffers = new HashMap<>();
         store.part().buffers().forEach(buffer -> buffers.put(buffer.name(), buffer));
+        List<String> listed = store.part().savingPorts();
+        Set<String> savingPorts = listed == null ? null : Set.copyOf(listed);
         for (Fragment fragment : store.part().fragments()) {
-            Region region = new Region(this, fragment);
+            Region region = new Region(this, fragment, new SavingPorts(fragment, savingPorts));
             regions.put(region.id, region);
             fragment.ends().forEach(end -> addEnd(region, buffers));
             region.schedule();
@@ -79,18 +76,6 @@ final class LivePart {
         noteActivity();
     }
 
-    /** A part that was stored without them knows only its own rules, so it has to expect a reason across every cut. */
-    private static Set<String> savingPorts(Part part) {
-        if (part.savingPorts() != null) {
-            return Set.copyOf(part.savingPorts());
-        }
-        Set<String> ports = new HashSet<>();
-        for (Fragment fragment : part.fragments()) {
-            ports.addAll(Absences.portsIn(List.of(fragment), fragment.cuts().isEmpty()));
-        }
-        return ports;
-    }
-
     long deployment() {
         return store.part().deployment();
     }
@@ -105,10 +90,6 @@ final class LivePart {
 
     OwnEnd end(int index) {
         return ends.get(index);
-    }
-
-    boolean savesRequestsAt(String port) {
-        return savingPorts.contains(port);
     }
 
     @Nullable

@@ -115,6 +115,9 @@ final class MirrorEnd extends LiveEnd {
                 index++;
             }
             refresh();
+            if (offer.getWaitedNanos() > 0) {
+                backdate(offer.getWaitedNanos());
+            }
         }
 
         /** A lane that was dropped meanwhile must not be heard of again, since another may have its id. */

@@ -118,6 +118,7 @@ final class Offers {
             report(end);
             for (Lane lane : end.lanes()) {
                 lane.offered = Long.MIN_VALUE;
+                lane.ageUnreported = lane.isFree();
                 if (lane.limit() > lane.position()) {
                     report(lane);
                 }
@@ -169,6 +170,11 @@ final class Offers {
         long limit = Math.max(position, lane.limit());
         Messages.LaneOffer.Builder offer =
                 Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
+        if (lane.ageUnreported && lane.isFree()) {
+            offer.setWaitedNanos(region.context.ticket() - lane.since);
+            hurry(Urgency.NOW);
+        }
+        lane.ageUnreported = false;
         if (!lane.end.kind().source()) {
             long known = Math.clamp(lane.offered, position, limit);
             if (limit < lane.offered) {

@@ -39,6 +39,10 @@ final class PortEnd extends OwnEnd {
         return kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
     }
 
+    boolean savesRequests() {
+        return region.savingPorts.contains(definition);
+    }
+
     /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */
     @Nullable
     ClientLane laneOf(String client) {

@@ -111,6 +111,13 @@ final class PortSession implements Session {
     }
 
     @Override
+    public void waited(long seq, long waitedNanos) {
+        if (lane != null) {
+            lane.restorePlace(seq, Math.min(waitedNanos, LONGEST_TIMEOUT_NANOS));
+        }
+    }
+
+    @Override
     public void recall(long seq) {
         if (lane != null) {
             Admission.recall(lane.ledger, this, seq);
@@ -153,7 +160,7 @@ final class PortSession implements Session {
 
     @Override
     public void detach() {
-        detached = lane == null ? detached : lane.savesRequests();
+        detached = lane == null ? detached : lane.port.savesRequests();
         close();
     }
 

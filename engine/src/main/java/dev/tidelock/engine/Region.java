@@ -20,6 +20,7 @@ final class Region {
     final int id;
     final boolean emptiesBuffers;
     final Piece own;
+    final SavingPorts savingPorts;
     final Tree tree;
     final Subtree subtree;
     final Offers offers;
@@ -33,8 +34,9 @@ final class Region {
     private final Chore run;
     private @Nullable View view;
 
-    Region(LivePart part, Fragment fragment) {
+    Region(LivePart part, Fragment fragment, SavingPorts savingPorts) {
         this.part = part;
+        this.savingPorts = savingPorts;
         this.context = part.context;
         this.id = fragment.region();
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);

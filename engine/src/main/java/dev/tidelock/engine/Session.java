@@ -22,6 +22,12 @@ public interface Session {
 
     void take(long seq, long timeoutNanos);
 
+    /**
+     * The operation that was just asked for was first sent so long ago, so it gets back its place among those that wait.
+     * Only a client's first operation under a new leader or deployment can have lost its place.
+     */
+    void waited(long seq, long waitedNanos);
+
     /** Answers with a kept outcome, or rejects. It needs no value, and never starts an operation. */
     void recall(long seq);
 

@@ -91,6 +91,9 @@ final class Subtree {
                 region.decider.lose(piece);
             }
         }
+        if (region.savingPorts.showPlain(pieces())) {
+            region.tree.spreadPlain();
+        }
         region.offers.reportPieces();
         region.dropView();
     }

@@ -74,7 +74,17 @@ final class Tree {
         if (standing.getAsks()) {
             greet(neighbour);
         }
+        if (standing.getPlain()) {
+            spreadPlain();
+        }
         reconsider(neighbour);
+    }
+
+    /** See {@link SavingPorts}. */
+    void spreadPlain() {
+        if (region.savingPorts.notePlain()) {
+            neighbours.forEach(this::greet);
+        }
     }
 
     void lose(int neighbour) {
@@ -89,6 +99,7 @@ final class Tree {
             Messages.Standing.Builder standing = Messages.Standing.newBuilder()
                     .setRootRank(rootRank)
                     .addAllPath(path)
+                    .setPlain(region.savingPorts.isPlain())
                     .setAsks(!standings.containsKey(neighbour));
             region.send(neighbour, Messages.Message.newBuilder().setStanding(standing));
         }

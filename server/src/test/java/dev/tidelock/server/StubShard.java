@@ -160,6 +160,9 @@ final class StubShard implements Leadership, Engine {
             }
 
             @Override
+            public void waited(long seq, long waitedNanos) {}
+
+            @Override
             public void recall(long seq) {
                 heard.add("recall " + seq);
             }

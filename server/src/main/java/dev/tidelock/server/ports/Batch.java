@@ -71,12 +71,13 @@ public final class Batch {
         bytes = checked.bytes;
     }
 
-    /** The same operations, each with this timeout. */
-    Batch withTimeout(long timeoutNanos) {
+    /** The same operations, each with this timeout, after they have waited so long. */
+    Batch withTimes(long timeoutNanos, long waitedNanos) {
         int millis = (int) Math.ceilDiv(timeoutNanos, 1_000_000);
+        int waitedMillis = (int) TimeUnit.NANOSECONDS.toMillis(waitedNanos);
         Request.Builder timed = request.toBuilder();
-        timed.getPutsBuilderList().forEach(run -> run.setTimeoutMs(millis));
-        timed.getTakesBuilderList().forEach(run -> run.setTimeoutMs(millis));
+        timed.getPutsBuilderList().forEach(run -> run.setTimeoutMs(millis).setWaitedMs(waitedMillis));
+        timed.getTakesBuilderList().forEach(run -> run.setTimeoutMs(millis).setWaitedMs(waitedMillis));
         return new Batch(timed.build(), this);
     }
 
@@ -133,12 +134,14 @@ public final class Batch {
                     session.put(run.getFirstSeq() + i, value, timeoutNanos);
                 }
             }
+            tellWait(session, run.getFirstSeq(), run.getWaitedMs());
         }
         for (Takes run : request.getTakesList()) {
             long timeoutNanos = timeoutNanos(run.hasTimeoutMs(), run.getTimeoutMs());
             for (int i = 0; i < run.getCount(); i++) {
                 session.take(run.getFirstSeq() + i, timeoutNanos);
             }
+            tellWait(session, run.getFirstSeq(), run.getWaitedMs());
         }
         if (request.getCancel()) {
             session.cancel();
@@ -148,6 +151,12 @@ public final class Batch {
         }
         for (int i = 0; i < request.getRecall().getCount(); i++) {
             session.recall(request.getRecall().getFirstSeq() + i);
+        }
+    }
+
+    private static void tellWait(Session session, long seq, int waitedMillis) {
+        if (waitedMillis != 0) {
+            session.waited(seq, nanos(waitedMillis));
         }
     }
 
@@ -188,6 +197,10 @@ public final class Batch {
     }
 
     private static long timeoutNanos(boolean given, int millis) {
-        return given ? TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(millis)) : Session.NO_TIMEOUT;
+        return given ? nanos(millis) : Session.NO_TIMEOUT;
+    }
+
+    private static long nanos(int millis) {
+        return TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(millis));
     }
 }

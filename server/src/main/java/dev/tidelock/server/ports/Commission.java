@@ -49,8 +49,8 @@ record Commission(PortClient client, Batch batch, long ticket, boolean withdraws
         return ByteString.copyFrom(header.flip()).concat(batch.request().toByteString());
     }
 
-    Commission withTimeout(long timeoutNanos) {
-        return new Commission(client, batch.withTimeout(timeoutNanos), ticket, withdraws);
+    Commission withTimes(long timeoutNanos, long waitedNanos) {
+        return new Commission(client, batch.withTimes(timeoutNanos, waitedNanos), ticket, withdraws);
     }
 
     boolean hasOperation() {

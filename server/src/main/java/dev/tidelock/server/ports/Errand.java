@@ -94,7 +94,11 @@ final class Errand {
         obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
         long remaining = remainingNanos();
         CompletableFuture<Response> sent = forwarder.ask(
-                leader, route, commission.withTimeout(remaining), Duration.ofNanos(remaining + GRACE_NANOS), thread);
+                leader,
+                route,
+                commission.withTimes(remaining, timeout.toNanos() - remaining),
+                Duration.ofNanos(remaining + GRACE_NANOS),
+                thread);
         attempt = sent;
         everSent = true;
         int number = attemptsEnded;

@@ -39,7 +39,6 @@ final class Connection implements Caller {
     private @Nullable Session session;
     private boolean closed;
     private long endedNanos = Long.MAX_VALUE;
-    private boolean failed;
 
     Connection(Client client, Leadership leader, boolean resume, long doneSavedBefore) {
         this.doneSavedBefore = doneSavedBefore;
@@ -78,7 +77,7 @@ final class Connection implements Caller {
         ask(open -> {
             Runnable counts = world.vigil.arrived(this, client.port.name(), call, timeoutNanos);
             leader.afterNextRecord(() -> {
-                if (!failed) {
+                if (endedNanos == Long.MAX_VALUE) {
                     counts.run();
                 }
             });
@@ -88,6 +87,7 @@ final class Connection implements Caller {
             } else {
                 open.put(seq, item, timeoutNanos);
             }
+            open.waited(seq, client.random.nextLong(Client.THINK_NANOS));
             if (conflicting) {
                 open.put(seq, world.newItem(), timeoutNanos);
             }
@@ -182,7 +182,6 @@ final class Connection implements Caller {
     /** An attempt to resume that was given up may arrive after the next one, and supersede it. */
     @Override
     public void failed(Problem problem, String message) {
-        failed = true;
         endedNanos = Math.min(endedNanos, world.clock.nanos());
         hear(() -> {
             checkState(

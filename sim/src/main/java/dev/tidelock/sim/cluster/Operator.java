@@ -140,8 +140,10 @@ final class Operator {
             return;
         }
         Part heir = next.parts().get(pieces.size());
+        // An order may still be on its way when the plan has changed.
+        List<Part> old = plan.parts();
         Order<Shipment> export = (admin, part, answer) -> {
-            List<Move> moves = counts.get(plan.parts().indexOf(part)).stream()
+            List<Move> moves = counts.get(old.indexOf(part)).stream()
                     .map(holding -> Move.whole(holding, end(heir, holding)))
                     .filter(move -> move.end() != Move.NO_END)
                     .toList();

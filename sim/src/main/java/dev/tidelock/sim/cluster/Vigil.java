@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Outcome;
@@ -69,7 +71,7 @@ final class Vigil {
         this.world = world;
     }
 
-    /** The result is to be run once the leader's next record has committed, unless the session has failed by then. */
+    /** The result is to be run once the leader's next record has committed, unless the session has ended by then. */
     Runnable arrived(Connection connection, String port, Call call, long timeoutNanos) {
         Key key = new Key(call.client(), call.seq());
         if (!world.savesRequestsAt(port) || world.auditor.settlement(key.client, key.seq) != null) {
@@ -108,11 +110,15 @@ final class Vigil {
     /**
      * The history, for a checker that holds each answered call to have waited from when it was sent. It also has the
      * saved requests that completed while their clients were away.
+     *
+     * <p>A round binds some takes only after its reasons are held, so a step is held to the requests that were saved when
+     * its puts were sent.
      */
     List<Call> withExactWaits(List<Call> history) {
         List<Call> calls = new ArrayList<>(served.values());
         for (Call call : history) {
-            calls.add(retimed(call, call.sentNs(), Call.NEVER, Outcome.UNKNOWN, null));
+            long firstSentNs = call.op() == Operation.PUT ? call.sentNs() : 0;
+            calls.add(retimed(call, firstSentNs, Call.NEVER, Outcome.UNKNOWN, null));
             if (call.outcome() != Outcome.UNKNOWN && !served.containsKey(new Key(call.client(), call.seq()))) {
                 calls.add(retimed(call, call.answeredNs(), call.answeredNs(), call.outcome(), call.step()));
             }
@@ -173,10 +179,11 @@ final class Vigil {
                 .isPresent();
     }
 
-    /** In the latest deployment that has the port. */
+    /** In the latest deployment that has the port, once that has all its holdings. */
     private Optional<Ledger> ledger(String port, String client) {
         return world.shards.keySet().stream()
                 .flatMap(shard -> world.auditor.saved(shard).parts().stream())
+                .filter(part -> part.stage() != Stage.FILLING)
                 .sorted(Comparator.comparingLong(
                         (PartStore part) -> -part.part().deployment()))
                 .flatMap(part -> part.ends().stream())

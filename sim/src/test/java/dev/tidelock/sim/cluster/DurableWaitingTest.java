@@ -193,6 +193,28 @@ class DurableWaitingTest {
         assertThat(writer.hears()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 m=0 x=0 out=0", "in=0 m=1 x=2 out=3"})
+    void aPartStoredWithoutItsListSavesRequestsToo(String placement) {
+        cluster = Lockstep.withoutSavingPorts("(in, x, out) { lossy(in, m) sync(m, x) sync(m, out) }", placement);
+        cluster.open("x").take();
+        strike(Mishap.FAILOVER, "out", takeOne(NO_TIMEOUT));
+        cluster.run(1000);
+        assertThat(takeWaits()).isTrue();
+    }
+
+    @Test
+    void aPartStoredWithoutItsListLearnsThatItNeedsToSaveNothing() {
+        cluster = Lockstep.withoutSavingPorts("(in, out) { sync(in, m) sync(m, out) }", "in=0 m=1 out=2");
+        cluster.elect(2);
+        Service reader = cluster.open("out", "reader");
+        cluster.run(1000);
+        long before = cluster.loggedBytes();
+        reader.take();
+        cluster.run(50);
+        assertThat(cluster.loggedBytes()).isEqualTo(before);
+    }
+
     @Test
     void tenThousandTakesAreSavedAsOneEffect() {
         Service reader = cluster.open("out", "reader");

@@ -2,7 +2,10 @@ package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -82,6 +85,44 @@ class FairnessTest {
         assertThat(wide.longestGapMillis(0)).isLessThan(200);
         assertThat(busy)
                 .allSatisfy(service -> assertThat(service.longestGapMillis(0)).isLessThan(100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void writersKeepTheirPlacesThroughAFailover(int shards) {
+        int writers = 20;
+        Map<String, Integer> placement = new TreeMap<>(Map.of("out", 0));
+        IntStream.range(0, writers).forEach(writer -> placement.put("in[" + writer + "]", writer % shards));
+        Lockstep cluster =
+                new Lockstep(Scenario.compile("(in[0..19], out) { { sync(in[i], out) | i : <0..19> } }"), placement);
+        List<String> ports = IntStream.range(0, writers)
+                .mapToObj(turn -> "in[" + turn * 7 % writers + "]")
+                .toList();
+        List<Long> sentMillis = new ArrayList<>();
+        for (String port : ports) {
+            cluster.open(port).put(Service.item(sentMillis.size()));
+            sentMillis.add(cluster.millis());
+            cluster.run(20);
+        }
+
+        cluster.elect(0);
+        cluster.run(1000);
+        for (int turn = writers - 1; turn >= 0; turn--) {
+            if (cluster.shardOf(ports.get(turn)) == 0) {
+                Service again = cluster.open(ports.get(turn));
+                again.put(Service.item(turn));
+                again.session.waited(1, (cluster.millis() - sentMillis.get(turn)) * Clock.MILLISECOND);
+                cluster.run(5);
+            }
+        }
+        Service reader = cluster.open("out");
+        for (int turn = 0; turn < writers; turn++) {
+            reader.take();
+            cluster.run(20);
+        }
+
+        assertThat(reader.taken)
+                .isEqualTo(IntStream.range(0, writers).mapToObj(Service::item).toList());
     }
 
     @Test

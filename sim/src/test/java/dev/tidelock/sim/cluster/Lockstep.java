@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** Real engines for scripted tests. A frame and a commit each take one tick of a millisecond, and nothing is random. */
 final class Lockstep {
@@ -88,11 +89,23 @@ final class Lockstep {
     }
 
     Lockstep(Connector connector, Map<String, Integer> shards) {
-        plan = Scenario.placed(connector, shards).plan();
+        this(Scenario.placed(connector, shards).plan(), UnaryOperator.identity());
+    }
+
+    /** As release 0.1 stored it. */
+    static Lockstep withoutSavingPorts(String definition, String placement) {
+        return new Lockstep(
+                Scenario.placed(Scenario.compile(definition), shards(placement)).plan(),
+                part -> new Part(
+                        part.connector(), part.deployment(), part.shard(), part.fragments(), part.buffers(), null));
+    }
+
+    private Lockstep(Plan plan, UnaryOperator<Part> asStored) {
+        this.plan = plan;
         for (Part part : plan.parts()) {
             logs.put(part.shard(), ShardState.empty(part.shard()));
             elect(part.shard());
-            host(part.shard()).engine.admin().install(part, List.of(), () -> {});
+            host(part.shard()).engine.admin().install(asStored.apply(part), List.of(), () -> {});
         }
         run(50);
     }

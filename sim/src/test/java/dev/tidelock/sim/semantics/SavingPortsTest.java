@@ -2,17 +2,13 @@ package dev.tidelock.sim.semantics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.automaton.Absences;
 import dev.tidelock.model.Connector;
-import dev.tidelock.model.Fragment;
 import dev.tidelock.treo.Treo;
 import dev.tidelock.verify.reference.Request;
 import dev.tidelock.verify.reference.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,9 +31,11 @@ class SavingPortsTest {
                 "(in, gate) { lossy(in, m) syncdrain(m, gate) };gate",
                 "(hi, lo, out) { prioritymerger(hi, lo, out) };hi",
                 "(hi, lo, out) { fifo1(hi, h) prioritymerger(h, lo, out) };''",
-                "(hi, lo, out, copy) { prioritymerger(hi, lo, out) sync(hi, copy) };copy hi"
+                "(hi, lo, out, copy) { prioritymerger(hi, lo, out) sync(hi, copy) };copy hi",
+                "(hi, b, lo, x, out) { prioritymerger(hi, lo, out) sync(hi, m) sync(b, m) filter<\"value > 0\">(m, x) };b hi out x",
+                "(a, b, c, x, y, z) { prioritymerger(a, b, x) prioritymerger(b, a, y) sync(c, x) sync(x2, z) sync(a, x2) };a b c x y z"
             })
-    void onlyThoseWhoseAbsenceIsAReasonWhereverTheCutsAre(String definition, String ports) {
+    void thoseThatARivalCanReachWhereverTheCutsAre(String definition, String ports) {
         Connector connector = Treo.compileText("shape", Treo.libraryImports() + "shape" + definition, Map.of());
         Random random = new Random(1);
         for (int placement = 0; placement < 30; placement++) {
@@ -49,21 +47,7 @@ class SavingPortsTest {
     @Test
     void aRequestAtAnyOtherPortRulesOutNoStep() {
         cases.run(CASES, this::eraseUnsavedRequests);
-        assertThat(cases.seen()).contains("erased", "saved");
-    }
-
-    /** As in a part that was stored without its list. */
-    @Test
-    void aFragmentOnItsOwnMissesNone() {
-        cases.run(CASES, (connector, random) -> {
-            Deployment deployment = new Deployment(connector, random);
-            Set<String> found = new TreeSet<>();
-            for (List<Fragment> region : deployment.regions.values()) {
-                region.forEach(fragment -> found.addAll(
-                        Absences.portsIn(List.of(fragment), fragment.cuts().isEmpty())));
-            }
-            assertThat(found).as("%s", deployment).containsAll(deployment.savingPorts);
-        });
+        assertThat(cases.seen()).contains("no port saves", "some ports save");
     }
 
     private void eraseUnsavedRequests(Connector connector, Random random) {
@@ -76,11 +60,8 @@ class SavingPortsTest {
             List<Request> left = world.pending().stream()
                     .filter(request -> deployment.savingPorts.contains(request.port()) || random.nextBoolean())
                     .toList();
-            if (left.size() < world.pending().size() && !deployment.savingPorts.isEmpty()) {
-                cases.count("saved");
-            }
             if (left.size() < world.pending().size()) {
-                cases.count("erased");
+                cases.count(deployment.savingPorts.isEmpty() ? "no port saves" : "some ports save");
                 List<Step> allowed = deployment.reference.steps(world.state(), world.pending());
                 assertThat(deployment.reference.steps(world.state(), left))
                         .as("%s%nsaving %s%nwith only %s", world, deployment.savingPorts, left)
