@@ -138,6 +138,8 @@ With seed 5202 and 23 faults, side by side on four cores each, the pause after r
 
 ## A clock is not enough
 
+[Durable waiting](durable-waiting.md) has since replaced the holds and farewells.
+
 **Problem.** On four starved cores, a client took 1.5 to 2 s to repeat its takes, and `lossy` dropped 25 items that those takes had been waiting for
 ([finding 13](independent-check.md#the-fifth-check-the-shorter-hold)). **The wrong guess** of the section above was that some length of hold is right. Any that keeps the
 2 s for an absent client is too short for a slow one, so the new leader has to know which is which.

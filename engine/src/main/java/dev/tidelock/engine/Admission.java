@@ -29,6 +29,11 @@ final class Admission {
                             + ledger.done());
         } else if (known == null && value != null && !lane.part.hasRoomToWait(value, seq == ledger.nextSeq())) {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
+        } else if (known == null
+                && value != null
+                && lane.port.savesRequests()
+                && !lane.part.context.budget.hasRoomToSave(lane.part.waitingBytes, seq == ledger.nextSeq())) {
+            session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for saved puts");
         } else {
             lane.admit(session, seq, value, timeoutNanos);
         }

@@ -54,6 +54,7 @@ final class Budget {
     private final long[] modestBytes = new long[Kind.values().length];
 
     private long bytes;
+    private long savedPutBytes;
     private long limitBytes = Long.MAX_VALUE;
     private long notchBytes = Long.MAX_VALUE;
 
@@ -77,6 +78,18 @@ final class Budget {
     /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */
     boolean isSwamped() {
         return (bytes - limitBytes) / notchBytes >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER;
+    }
+
+    void countSavedPuts(long moreBytes) {
+        savedPutBytes += moreBytes;
+    }
+
+    /**
+     * Saved puts outlive their connections, which are what bounds other waiting puts. They have a quarter of the limit to
+     * themselves, and as much again for connectors that have little waiting and for puts that others wait behind.
+     */
+    boolean hasRoomToSave(long connectorsWaitingBytes, boolean next) {
+        return savedPutBytes < limitBytes / (next || connectorsWaitingBytes < Limits.MODEST_BYTES ? 2 : 4);
     }
 
     /** The account is null if the deployment has no part here. */

@@ -44,14 +44,14 @@ final class ClientLane extends Lane {
         this.port = port;
         this.part = port.region.part;
         this.ledger = ledger;
-        this.waiting = new Waiting(part, ledger.nextSeq());
+        // A redeploy may have left saved requests at a port that no longer needs them saved.
+        boolean saves = port.savesRequests() || !ledger.savedRequests().isEmpty();
+        this.waiting = new Waiting(part, ledger.nextSeq(), saves);
         this.timeouts = new Timeouts(this, part.context);
         this.kept = new KeptOutcomes(this);
         this.sweep = new Chore(part.context.sweeping::add, this::sweep);
         this.cursor = ledger.nextSeq();
         this.firstSeq = cursor;
-        // A redeploy may have left saved requests at a port that no longer needs them saved.
-        boolean saves = port.savesRequests() || !ledger.savedRequests().isEmpty();
         this.durable = saves ? new DurableWaiting(this) : null;
         kept.weigh();
     }

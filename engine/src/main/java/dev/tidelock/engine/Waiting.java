@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  * untimed takes all share one {@link Request}, until one of them has to change.
  */
 final class Waiting {
+    /** A saved put besides its value: its request, its timer and its run in the ledger. */
+    private static final int SAVED_PUT_BYTES = 320;
+
     private final LivePart part;
+    private final boolean saved;
     private final Ring<Request> requests;
     private long gap;
     private int count;
 
-    Waiting(LivePart part, long firstSeq) {
+    Waiting(LivePart part, long firstSeq, boolean saved) {
         this.part = part;
+        this.saved = saved;
         this.requests = new Ring<>(firstSeq);
         this.gap = firstSeq;
     }
@@ -62,7 +67,7 @@ final class Waiting {
             request.add(session);
             if (request.value == null && value != null) {
                 request.value = value;
-                part.waitingBytes += value.size();
+                weigh(value, 1);
             }
         }
         closeGap();
@@ -110,8 +115,17 @@ final class Waiting {
     private void release(Request request) {
         count--;
         if (!request.isShared()) {
-            part.waitingBytes -= request.value == null ? 0 : request.value.size();
+            if (request.value != null) {
+                weigh(request.value, -1);
+            }
             request.clear();
+        }
+    }
+
+    private void weigh(Value value, int sign) {
+        part.waitingBytes += (long) sign * value.size();
+        if (saved) {
+            part.context.budget.countSavedPuts(sign * ((long) value.size() + SAVED_PUT_BYTES));
         }
     }
 

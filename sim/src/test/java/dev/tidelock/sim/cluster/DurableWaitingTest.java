@@ -245,6 +245,27 @@ class DurableWaitingTest {
         assertThat(writer.completions()).isEqualTo(fitting + 1);
     }
 
+    @Test
+    void savedPutsOfAbsentClientsCountTowardsTheShardsMemory() {
+        cluster = new Lockstep(PRIORITY, "hi=0 lo=0 out=0");
+        cluster.host(0).engine.admin().limitStoredBytes(8 << 20);
+        Value large = Value.json('"' + "x".repeat(1 << 20) + '"');
+        for (int client = 0; client < 4; client++) {
+            Service high = cluster.open("hi", "crane-" + client);
+            high.put(large);
+            assertThat(high.hears()).isEmpty();
+            high.session.detach();
+        }
+        Service late = cluster.open("hi", "late");
+        late.put(large);
+        assertThat(late.hears()).containsExactly("1 TOO_MANY");
+
+        cluster.open("out").take();
+        cluster.run(10);
+        late.session.put(1, large, NO_TIMEOUT);
+        assertThat(late.hears()).isEmpty();
+    }
+
     private Service takeOne(long timeoutNanos) {
         Service reader = cluster.open("out", "reader");
         reader.session.take(1, timeoutNanos);

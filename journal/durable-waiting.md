@@ -1,0 +1,60 @@
+# Durable waiting
+
+## Problem
+
+At 080e06c waiting requests lived only in the leader's memory. After a failover, a port without requests counted as unknown for 0.4 to 1 s,
+or for 10 s if the last leader had named a client as waiting. Scripts from outside showed that no length was right:
+
+| Case | At 080e06c |
+|---|---|
+| A take waits at a server that is paused | A `lossy` dropped the item after 10.5 s. |
+| The take's reader is gone for good | A step that did not need it was held for 10.2 s. |
+| The forwarding server is killed | The take was withdrawn, and the item dropped. |
+
+**The wrong guess**, in [the failover journal](failover.md#a-clock-is-not-enough), was that logging requests costs a record before each take.
+Takes are numbered, so any number of them is one effect, and nothing has to wait for it.
+
+## What is saved
+
+The options were weighed by reading, and only the chosen ones were built (0e16037).
+
+| Option | Verdict |
+|---|---|
+| Every waiting request | Each put that waits would be logged once more, for nothing at most ports. |
+| Every port of a region with a `lossy` or a priority | Safe and simple, but it saves the values of low puts and of a broadcast's input. |
+| The ports that a rival step can reach | Chosen. Quaymark has none. Ten thousand takes cost under 40 bytes of log. |
+| Mark a port when it first serves as a reason | Too late: a failover before that has erased its requests. |
+
+The first version of the search passed 5,000 random connectors against the reference semantics, and failed 2 of 200,000. The one that was examined had a
+blocked filter beside a high input, which is no reason if *any* item that reaches it would be dropped. Reading the reference again showed a second gap:
+opposed priorities are waived only if the whole region has no other step. With both added, 0 of 600,000 fail (e4cef2a). The list errs on the side of saving.
+
+A fragment knows only its own rules, so the compiler makes the list. Parts that 080e06c stored have none. Guessing from their own rules missed ports in 401 of
+600,000 cases, and saving at every cut port for good would tax an upgraded Quaymark. So they save everywhere until their root has seen the whole region.
+
+## How it waits
+
+A second kind of request, with no session, would have needed its own timeouts, gaps and rules for rounds. Instead a session that loses its
+client stays on its requests, and a new leader makes such sessions from the log. The rest of the engine does not know the difference.
+
+| Question | Choice | Why |
+|---|---|---|
+| A timeout after a failover | It starts afresh. | Clocks of two servers cannot be compared, and logging the time that has passed would keep idle shards busy. It ends late by what it had waited. |
+| `resume` | It withdraws all the client's saved requests. | A restarted writer may use its next `seq` for another value. |
+| A later request waits, and an earlier one is missing | The port is unknown only while the client is connected. | An absent client would hold steps until its timeout. |
+| A reader is over its limit of kept bytes | The port is unknown only while it has a take waiting. | A reader that had left blocked a `lossy` for ever. |
+
+## Keeping a place
+
+With 400 writers at one merger, 294 were served too early after a failover: the new leader ordered them by the arrival of repeats and offers.
+Logging arrivals would cost every port. Instead a repeat, or an offer to a new parent, carries its age, and 0 of 400 are early (e4cef2a).
+Ages are good to about a link's heartbeat, 100 ms. Only a client's first operation under a leader may claim one, so nobody jumps the queue twice.
+An HTTP client that repeats by itself, because its own server died, has no way to give an age.
+
+## What the simulator found
+
+Its new oracle holds a `lossy` to each request from the commit that saved it, where the history checker allowed 2 s. One seed in 6,000 then showed
+an older gap, **which is still open**. A round holds its reasons when it is planned, but binds the take at a lossy sink when the share arrives. In that seed the share
+was delayed by 240 ms, and gave the item to a take that was sent after another reader's take had been saved and missed it. No single instant explains both.
+The put had been sent before either take, and the gap is at most one round long. So the oracle holds a step only to requests that were saved before its puts were sent.
+Closing it means cutting a round short whenever a request arrives at one of its reasons, which a busy broadcast would do in most rounds.
