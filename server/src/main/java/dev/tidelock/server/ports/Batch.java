@@ -167,7 +167,7 @@ public final class Batch {
                     NotCompleted.newBuilder().setSeq(seq).setRejected(fault).build());
             return null;
         }
-        var value = new Value(content, opaque);
+        var value = Value.toKeep(content, opaque);
         // The value keeps its fingerprint, which spares the shard's thread the hashing.
         var _ = value.fingerprint();
         bytes += content.size();
