@@ -22,3 +22,11 @@ It must draw connectors of up to 30,880 channels live, with no outside assets, a
 - At the scale that fits `gate`, no names were drawn. Port names now keep a minimum size.
 - Every arm of a router showed as flowing when one did.
 - Each token ring showed a full buffer in the list of connectors, as if it had a backlog. One-place buffers are left out there.
+- Wrapping long values made one step fill the log. They are now cut with an ellipsis until the log is paused.
+
+## Noticing that its own server is gone
+
+The page used to learn of that only from a failed `status`, which a hung server delays by the call's 30 s. A shorter timeout would not do:
+`status` rightly takes over a second while another server is silent. So the page asks `/healthz`, which needs nobody else, every 0.4 s with 2 s of patience.
+
+Values come from `inspect` as strings. A reviver had kept their digits in some browsers, but `JSON.parse` still moves keys that look like integers and drops repeated ones.

@@ -24,12 +24,14 @@ export function stepLog(connector, closed) {
   function pause() {
     following.abort();
     toggle.textContent = "Follow steps";
+    rows.classList.add("paused");
   }
 
   function follow() {
     following = new AbortController();
     const signal = AbortSignal.any([closed, following.signal]);
-    toggle.textContent = "Pause";
+    toggle.textContent = "Pause to read";
+    rows.classList.remove("paused");
     poll(
       REST_MS,
       signal,

@@ -1,6 +1,8 @@
 package dev.tidelock.bench;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import dev.tidelock.bench.Workload.Deployment;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
@@ -15,12 +17,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,17 +36,18 @@ final class Transcript implements AutoCloseable {
     /** Less when it has to be carried between machines. */
     private static final long LIMIT_BYTES_OF_A_PART = 32L << 20;
 
-    /** Allowed for where several processes drove a connector. */
+    /** Allowed for where several machines drove a connector. */
     private static final Duration CLOCK_ERROR = Duration.ofMillis(100);
 
-    /** One process's transcript. */
-    record Saved(Set<String> recorded, Set<String> startedEmpty, long endNs, byte[] lines) {}
+    /** One process's transcript. Processes on one machine name the same {@code clock}. */
+    @SuppressWarnings("ArrayRecordComponent") // It is only carried, and never compared.
+    record Saved(String clock, Set<String> recorded, Set<String> startedEmpty, long endNs, byte[] lines) {}
 
     private final Map<String, Connector> connectors;
     private final long limitBytes;
     private final Set<String> startedEmpty = ConcurrentHashMap.newKeySet();
-    /** By connector, how many processes recorded some of its clients. */
-    private final Map<String, Integer> recorders = new HashMap<>();
+    /** By connector, the clocks on which its clients were recorded. */
+    private final SetMultimap<String, String> clocks = HashMultimap.create();
 
     private final List<Path> files = new ArrayList<>();
     private @Nullable History own;
@@ -82,7 +85,7 @@ final class Transcript implements AutoCloseable {
         if (!connectors.containsKey(connectorOf(port))) {
             return Optional.empty();
         }
-        recorders.put(connectorOf(port), 1);
+        clocks.put(connectorOf(port), "own");
         if (own == null) {
             own = new History(newFile(new byte[0]), limitBytes);
         }
@@ -93,7 +96,8 @@ final class Transcript implements AutoCloseable {
         finishOwn();
         try {
             return new Saved(
-                    recorders.keySet(),
+                    clockName(),
+                    clocks.keySet(),
                     startedEmpty,
                     endNs,
                     files.isEmpty() ? new byte[0] : Files.readAllBytes(files.getFirst()));
@@ -103,7 +107,7 @@ final class Transcript implements AutoCloseable {
     }
 
     void merge(Saved saved) {
-        saved.recorded().forEach(connector -> recorders.merge(connector, 1, Integer::sum));
+        saved.recorded().forEach(connector -> clocks.put(connector, saved.clock()));
         startedEmpty.addAll(saved.startedEmpty());
         endNs = Math.min(endNs, saved.endNs());
         if (!saved.recorded().isEmpty()) {
@@ -116,7 +120,7 @@ final class Transcript implements AutoCloseable {
         finishOwn();
         Map<String, Findings> findings = new TreeMap<>();
         Map<String, Connector> searched =
-                new TreeMap<>(Maps.filterKeys(connectors, name -> recorders.containsKey(name) && wanted.test(name)));
+                new TreeMap<>(Maps.filterKeys(connectors, name -> clocks.containsKey(name) && wanted.test(name)));
         for (String name : List.copyOf(searched.keySet())) {
             if (!startedEmpty.contains(name)) {
                 searched.remove(name);
@@ -127,7 +131,7 @@ final class Transcript implements AutoCloseable {
             return findings;
         }
         HistoryChecker checker = new HistoryChecker(searched);
-        if (files.size() > 1) {
+        if (Set.copyOf(clocks.values()).size() > 1) {
             checker.arrivalBound(HistoryChecker.DEFAULT_ARRIVAL_BOUND.plus(CLOCK_ERROR.multipliedBy(2)));
         }
         try {
@@ -166,7 +170,7 @@ final class Transcript implements AutoCloseable {
 
     /** Cuts the history where the first process's ended, and allows for clocks that differ. */
     private Optional<Call> asKnownAtEnd(Call call) {
-        long errorNs = recorders.getOrDefault(connectorOf(call.port()), 1) > 1 ? CLOCK_ERROR.toNanos() : 0;
+        long errorNs = clocks.get(connectorOf(call.port())).size() > 1 ? CLOCK_ERROR.toNanos() : 0;
         if (call.sentNs() > endNs) {
             return Optional.empty();
         }
@@ -201,6 +205,14 @@ final class Transcript implements AutoCloseable {
             return Files.write(file, lines);
         } catch (IOException e) {
             throw new WorkloadException("cannot write a temporary history: " + e);
+        }
+    }
+
+    private static String clockName() {
+        try {
+            return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+        } catch (IOException notLinux) {
+            return UUID.randomUUID().toString();
         }
     }
 

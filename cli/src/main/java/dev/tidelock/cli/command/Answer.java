@@ -32,11 +32,10 @@ record Answer(
         return new Answer("unknown", null, null, unknown.reason(), session.client(), unknown.seq(), safeRepeat);
     }
 
-    /** In JSON a line break can only be white space, so replacing it changes no value. */
     static String oneLine(Payload item) {
         return item.opaque()
                 ? "{\"base64\":\""
                         + Base64.getEncoder().encodeToString(item.bytes().toByteArray()) + "\"}"
-                : item.text().replace('\n', ' ').replace('\r', ' ');
+                : Output.oneLine(item.text());
     }
 }
