@@ -260,7 +260,7 @@ class BenchTest {
     }
 
     private List<Path> runInParts(List<String> sites, Supplier<BenchOptions> options) {
-        Instant start = Instant.now().plusSeconds(3);
+        Instant start = Instant.now().plusSeconds(8);
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             sites.stream()
                     .map(site -> options.get().site(site).startAt(start).result(folder.resolve(site)))

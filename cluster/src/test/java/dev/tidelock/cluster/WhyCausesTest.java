@@ -78,7 +78,8 @@ class WhyCausesTest {
                     name, "main(in, out) { sync(in, out) }", at("in", sites.getFirst()), at("out", sites.getLast()));
             long items = Limits.KEPT_BYTES / Limits.VALUE_BYTES + 2;
             send(name, "out", session -> {
-                for (long seq = 1; seq <= items; seq++) {
+                // More than there are items, since only a take that waits can be held back.
+                for (long seq = 1; seq <= 2 * items; seq++) {
                     session.take(seq, Session.NO_TIMEOUT);
                 }
             });
