@@ -13,6 +13,7 @@
     <module>automaton</module>
     <module>compiler</module>
     <module>engine</module>
+    <module>net</module>
     <module>replication</module>
     <module>client</module>
     <module>cluster</module>
@@ -55,6 +56,11 @@
       <dependency>
         <groupId>dev.tidelock</groupId>
         <artifactId>tidelock-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidelock</groupId>
+        <artifactId>tidelock-net</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

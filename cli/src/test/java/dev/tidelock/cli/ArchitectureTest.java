@@ -25,10 +25,13 @@ class ArchitectureTest {
             Map.entry("automaton", List.of("model")),
             Map.entry("compiler", List.of("model", "automaton")),
             Map.entry("engine", List.of("model", "automaton")),
-            Map.entry("replication", List.of()),
+            Map.entry("net", List.of()),
+            Map.entry("replication", List.of("net")),
             Map.entry("client", List.of()),
-            Map.entry("cluster", List.of("model", "automaton", "compiler", "engine", "replication")),
-            Map.entry("server", List.of("model", "treo", "compiler", "engine", "replication", "cluster", "client")),
+            Map.entry("cluster", List.of("model", "automaton", "compiler", "engine", "net", "replication")),
+            Map.entry(
+                    "server",
+                    List.of("model", "treo", "compiler", "engine", "net", "replication", "cluster", "client")),
             Map.entry("verify", List.of("model")),
             Map.entry("bench", List.of("model", "treo", "client", "verify")),
             Map.entry(
@@ -86,10 +89,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void engineAndAutomatonDoNotTouchTheOutsideWorld() {
+    void engineAutomatonAndRaftDoNotTouchTheOutsideWorld() {
         noClasses()
                 .that()
-                .resideInAnyPackage(packages("engine"), packages("automaton"))
+                .resideInAnyPackage(packages("engine"), packages("automaton"), packages("replication.raft"))
                 .should()
                 .accessTargetWhere(describe(
                         "it is a thread, socket, file, clock or random source",

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.net.ServerLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,12 +8,12 @@ import java.util.concurrent.CompletableFuture;
 /** One server's part in the cluster: its copies of shards and of the catalog, and the engines that it leads. */
 public interface Member extends Venue, AutoCloseable {
     /**
-     * Starts listening and returns, without waiting for any other server.
+     * Starts listening and returns, without waiting for any other server. The caller closes the loop, after this.
      *
      * @throws IOException if the address or the data folder is in use, or the folder belongs to another server
      */
-    static Member start(MemberConfig config) throws IOException {
-        return RunningMember.start(config);
+    static Member start(MemberConfig config, ServerLoop loop) throws IOException {
+        return RunningMember.start(config, loop);
     }
 
     /** Answers other servers' requests under {@code name}, and returns the means to ask them the same. */

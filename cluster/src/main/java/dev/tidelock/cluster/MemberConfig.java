@@ -1,7 +1,7 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.net.TransportOptions;
 import dev.tidelock.replication.ReplicationOptions;
-import dev.tidelock.replication.TransportOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

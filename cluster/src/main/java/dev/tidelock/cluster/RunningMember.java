@@ -19,9 +19,10 @@ import dev.tidelock.cluster.shard.Steward;
 import dev.tidelock.cluster.shard.Tally;
 import dev.tidelock.cluster.shard.Taps;
 import dev.tidelock.cluster.shard.WarmUps;
+import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.Transport;
+import dev.tidelock.net.TransportOptions;
 import dev.tidelock.replication.Replication;
-import dev.tidelock.replication.Transport;
-import dev.tidelock.replication.TransportOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -42,24 +43,26 @@ final class RunningMember implements Member {
     private final Directory directory;
     private final AdminDesk admin;
 
-    static RunningMember start(MemberConfig config) throws IOException {
+    static RunningMember start(MemberConfig config, ServerLoop loop) throws IOException {
         Closer pieces = Closer.create();
         try {
-            return new RunningMember(config, pieces);
+            return new RunningMember(config, loop, pieces);
         } catch (IOException | RuntimeException e) {
             pieces.close();
             throw e;
         }
     }
 
-    private RunningMember(MemberConfig config, Closer pieces) throws IOException {
+    private RunningMember(MemberConfig config, ServerLoop loop, Closer pieces) throws IOException {
         this.pieces = pieces;
         self = config.self();
         DataFolder folder = new DataFolder(config.dataDirectory(), self.id());
         pieces.register(folder::close);
         CatalogView view = new CatalogView(folder.load());
-        transport = Transport.start(new TransportOptions(
-                view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
+        transport = Transport.start(
+                loop,
+                new TransportOptions(
+                        view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
         pieces.register(transport::close);
         Replication replication =
                 Replication.start(transport, folder.groups(), config.timing().replication());

@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.net.ServerLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BootTest {
+    @AutoClose
+    private final ServerLoop loop = ServerLoop.start();
+
     private static final String QUEUE = "main(in, out) { fifo<8>(in, out) }";
 
     @TempDir
@@ -102,10 +107,10 @@ class BootTest {
     void aDataFolderServesOnlyItsOwnServerAndOnlyOnce() {
         try (TestCluster cluster = TestCluster.start(directory, "a1")) {
             MemberConfig intruder = cluster.config("a2", cluster.folder("a1"));
-            assertThatThrownBy(() -> Member.start(intruder)).hasMessageContaining("another server is using");
+            assertThatThrownBy(() -> Member.start(intruder, loop)).hasMessageContaining("another server is using");
 
             cluster.stop("a1");
-            assertThatThrownBy(() -> Member.start(intruder)).hasMessageContaining("belongs to server a1");
+            assertThatThrownBy(() -> Member.start(intruder, loop)).hasMessageContaining("belongs to server a1");
         }
     }
 }

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.ReplicationOptions;
 import dev.tidelock.treo.Treo;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -42,6 +44,7 @@ final class TestCluster implements AutoCloseable {
     private final MemberConfig.Timing timing;
     private final Map<String, Integer> ports = new LinkedHashMap<>();
     private final Map<String, RunningMember> running = new ConcurrentSkipListMap<>();
+    private final Map<String, ServerLoop> loops = new ConcurrentHashMap<>();
     private int expected;
     private List<String> founders;
 
@@ -72,7 +75,10 @@ final class TestCluster implements AutoCloseable {
     void start(String... servers) {
         for (String id : servers) {
             try {
-                running.put(id, RunningMember.start(config(id, folder(id))));
+                running.put(
+                        id,
+                        RunningMember.start(
+                                config(id, folder(id)), loops.computeIfAbsent(id, _ -> ServerLoop.start())));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -216,5 +222,6 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         crash(running.keySet().toArray(String[]::new));
+        loops.values().forEach(ServerLoop::close);
     }
 }

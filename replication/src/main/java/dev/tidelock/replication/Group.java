@@ -18,7 +18,7 @@ public interface Group extends Appender, AutoCloseable {
          * Called exactly once.
          *
          * @param committed true: the record is fsynced on a majority, and has just been applied; such calls
-         *     come in the order of appending, on the apply thread. False, on any thread: the term is over for this
+         *     come in the order of appending, on the apply thread. False: the term is over for this
          *     copy, and the record may or may not survive.
          */
         void completed(boolean committed);
@@ -34,7 +34,7 @@ public interface Group extends Appender, AutoCloseable {
 
     /**
      * On the leader: replaces the members, once the new ones have caught up. Start their copies first, and destroy
-     * those of the old ones afterwards. One change runs at a time. A leader that is not among them hands over at the end.
+     * those of the old ones afterwards. One change runs at a time. They must include this server.
      */
     CompletableFuture<Void> changeMembers(Collection<String> members);
 

@@ -3,6 +3,9 @@ package dev.tidelock.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.Transport;
+import dev.tidelock.net.TransportOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,13 +30,15 @@ final class BenchmarkServer implements StateMachine {
     public static void main(String[] arguments) throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         int proxyPort = Integer.parseInt(arguments[3]);
-        Transport transport = Transport.start(new TransportOptions(
-                "benchmark",
-                arguments[0],
-                new InetSocketAddress(loopback, 0),
-                null,
-                null,
-                proxyPort == 0 ? null : new InetSocketAddress(loopback, proxyPort)));
+        Transport transport = Transport.start(
+                ServerLoop.start(),
+                new TransportOptions(
+                        "benchmark",
+                        arguments[0],
+                        new InetSocketAddress(loopback, 0),
+                        null,
+                        null,
+                        proxyPort == 0 ? null : new InetSocketAddress(loopback, proxyPort)));
         Replication replication = Replication.start(transport, Path.of(arguments[1]), ReplicationOptions.DEFAULT);
         var server = new BenchmarkServer();
         Group group = replication.startGroup("loaded", List.of("a", "b", "c"), server);

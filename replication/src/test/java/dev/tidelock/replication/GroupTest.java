@@ -41,7 +41,6 @@ class GroupTest extends ClusterTest {
         cluster.assertAllAgree();
         Server leader = cluster.leader();
         synchronized (cluster.server(cluster.others(leader.id()).getFirst()).ledger()) {
-            // More commits than the library's queue holds.
             long term = leader.ledger().leadingTerm();
             for (int number = 1; number < 2500; number++) {
                 assertThat(leader.append(term, Ledger.record(number, 8))).succeedsWithin(PATIENCE);
@@ -64,7 +63,7 @@ class GroupTest extends ClusterTest {
     }
 
     @Test
-    void aGroupThatHasRestedLongEnoughToDozeKeepsItsLeaderAndStillReplacesASilentOne() throws IOException {
+    void aGroupThatHasLongBeenIdleKeepsItsLeaderAndStillReplacesASilentOne() throws IOException {
         Server leader = leaderThatLastsThroughARest(Duration.ofSeconds(13));
 
         cluster.mute(leader.id());
@@ -80,8 +79,8 @@ class GroupTest extends ClusterTest {
         Server leader = cluster.leader();
         long term = leader.ledger().leadingTerm();
         Server follower = cluster.server(cluster.others(leader.id()).getFirst());
-        assertThat(leader.append(term - 1, Ledger.record(7, 8))).isCompletedWithValue(false);
-        assertThat(follower.append(term, Ledger.record(8, 8))).isCompletedWithValue(false);
+        assertThat(leader.append(term - 1, Ledger.record(7, 8))).succeedsWithin(PATIENCE).isEqualTo(false);
+        assertThat(follower.append(term, Ledger.record(8, 8))).succeedsWithin(PATIENCE).isEqualTo(false);
         cluster.commit(1);
         assertThat(leader.ledger().numbers()).containsExactly(0L);
     }
@@ -224,14 +223,12 @@ class GroupTest extends ClusterTest {
     }
 
     @Test
-    void aLeaderWithoutFollowersRunsOutOfRoomAndThenFailsItsRecords() throws IOException {
+    void aLeaderWithoutFollowersFailsItsRecords() throws IOException {
         cluster.start("a", "b", "c");
         Server leader = cluster.leader();
         cluster.proxy.isolate(leader.id());
         CompletableFuture<Boolean> outcome = leader.append(leader.ledger().leadingTerm(), Ledger.record(1, 4 << 20));
-        assertThat(leader.group().hasRoom() && !outcome.isDone()).isFalse();
         assertThat(outcome).succeedsWithin(PATIENCE).isEqualTo(false);
-        assertThat(leader.group().hasRoom()).isTrue();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidelock.replication;
 
 import static dev.tidelock.replication.Await.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -55,11 +56,14 @@ class MembershipTest extends ClusterTest {
     }
 
     @Test
-    void aLeaderCanRemoveItself() throws IOException {
+    void aLeaderLeavesByHandingOver() throws IOException {
         String leaving = cluster.leader().id();
         List<String> members = new ArrayList<>(cluster.others(leaving));
         members.add("d");
         cluster.start("d", members);
+        assertThatThrownBy(() -> change(members)).hasMessageContaining("must hand over");
+        change(List.of("a", "b", "c", "d"));
+        assertThat(cluster.leader().group().transferLeadership("d")).succeedsWithin(PATIENCE);
         change(members);
         cluster.stop(leaving);
         cluster.commit(10);

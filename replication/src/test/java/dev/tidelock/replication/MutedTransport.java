@@ -1,19 +1,27 @@
 package dev.tidelock.replication;
 
 import com.google.common.reflect.Reflection;
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
+import com.google.protobuf.ByteString;
+import dev.tidelock.net.Messenger;
+import dev.tidelock.replication.raft.Envelope;
+import dev.tidelock.replication.raft.Message;
 import java.util.function.BooleanSupplier;
 
-/** Lets a test fail all of a server's own requests while it goes on answering those of others. */
+/** Lets a test drop all of a server's own requests while it goes on answering those of others. */
 final class MutedTransport {
     private MutedTransport() {}
 
-    static Transport of(Transport transport, BooleanSupplier muted) {
+    static Messenger of(Messenger messenger, BooleanSupplier muted) {
         return Reflection.newProxy(
-                Transport.class,
-                (_, method, arguments) -> method.getName().equals("request") && muted.getAsBoolean()
-                        ? CompletableFuture.failedFuture(new IOException("muted by the test"))
-                        : method.invoke(transport, arguments));
+                Messenger.class,
+                (_, method, arguments) ->
+                        method.getName().equals("send") && muted.getAsBoolean() && isRequest((ByteString) arguments[2])
+                                ? null
+                                : method.invoke(messenger, arguments));
+    }
+
+    private static boolean isRequest(ByteString bytes) {
+        Message message = Envelope.decode(bytes.toByteArray()).message();
+        return message.awaitsReply() || message instanceof Message.VoteRequest;
     }
 }

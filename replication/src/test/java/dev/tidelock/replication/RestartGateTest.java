@@ -78,9 +78,11 @@ class RestartGateTest extends ClusterTest {
         String ahead = leader.id();
         List<String> others = cluster.others(ahead);
         cluster.backUp(ahead);
-        cluster.kill(others.toArray(String[]::new));
+        // Killing the others would make it resign at once, before it has logged anything alone.
+        cluster.proxy.cut((_, _) -> true);
         cluster.offer(leader, 5, 100);
-        cluster.kill(ahead);
+        cluster.kill("a", "b", "c");
+        cluster.proxy.heal();
 
         cluster.mute(ahead);
         cluster.start("a", "b", "c");

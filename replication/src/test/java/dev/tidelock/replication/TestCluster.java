@@ -3,7 +3,11 @@ package dev.tidelock.replication;
 import static dev.tidelock.replication.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.replication.raft.RaftReplication;
+import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.Transport;
+import dev.tidelock.net.TransportOptions;
+import dev.tidelock.replication.host.Replicas;
+import dev.tidelock.replication.host.Surroundings;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,6 +44,7 @@ final class TestCluster implements AutoCloseable {
     private final Path root;
     private final ReplicationOptions options;
     private final Map<String, Server> running = new ConcurrentSkipListMap<>();
+    private final Map<String, ServerLoop> loops = new HashMap<>();
     private long nextNumber;
     private volatile String muted = "";
 
@@ -65,15 +70,17 @@ final class TestCluster implements AutoCloseable {
 
     Server start(String id, List<String> members) throws IOException {
         var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        var transport = Transport.start(new TransportOptions("test", id, listen, null, null, proxy.address()));
+        var transport = Transport.start(
+                loops.computeIfAbsent(id, _ -> ServerLoop.start()),
+                new TransportOptions("test", id, listen, null, null, proxy.address()));
         proxy.name(transport.address(), id);
         for (Server other : running.values()) {
             other.transport().setAddress(id, transport.address());
             transport.setAddress(other.id(), other.transport().address());
         }
-        var replication = new RaftReplication(
-                MutedTransport.of(transport, () -> id.equals(muted)),
-                disks.getOrDefault(id, Disk.LOCAL),
+        var replication = new Replicas(
+                Surroundings.real(
+                        MutedTransport.of(transport, () -> id.equals(muted)), disks.getOrDefault(id, Disk.LOCAL)),
                 root.resolve(id),
                 options);
         var ledger = new Ledger();
@@ -231,6 +238,7 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         kill(running.keySet().toArray(String[]::new));
+        loops.values().forEach(ServerLoop::close);
         proxy.close();
     }
 }

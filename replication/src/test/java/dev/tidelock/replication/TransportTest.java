@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.Transport;
+import dev.tidelock.net.TransportOptions;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -27,10 +30,14 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssertAlternative;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TransportTest {
+    @AutoClose
+    private final ServerLoop loop = ServerLoop.start();
+
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     private static final int ECHO = 0;
     private static final byte[] PING = {1, 2, 3};
@@ -60,7 +67,7 @@ class TransportTest {
     }
 
     private Transport start(TransportOptions options) throws IOException {
-        Transport transport = Transport.start(options);
+        Transport transport = Transport.start(loop, options);
         transport.onRequest(ECHO, (_, request) -> completedFuture(request));
         started.forEach(earlier -> earlier.setAddress(options.serverId(), transport.address()));
         started.add(transport);
@@ -129,7 +136,7 @@ class TransportTest {
         a.onMessage(1, (_, message) -> received.add(message[0]));
         b.onMessage(1, (from, message) -> {
             b.send(from, 1, new byte[] {1});
-            b.sendAtOnce(from, 1, message);
+            b.send(from, 1, message);
         });
         assertAnswers(a, "b");
 

@@ -79,7 +79,7 @@ final class Drill {
         long beganNanos = System.nanoTime();
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var metrics = new Metrics(List::of, () -> true);
-        try (var mockUp = new MockUp(self, NAME, Treo.compileText(NAME, TREO, Map.of()), PLACEMENT);
+        try (var mockUp = new MockUp(network.loop(), self, NAME, Treo.compileText(NAME, TREO, Map.of()), PLACEMENT);
                 var door = GrpcServer.start(
                         address, null, network, gatekeeper(), new Ports(mockUp, metrics), admin, metrics)) {
             try {

@@ -6,7 +6,8 @@ import com.google.common.net.HostAndPort;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.Server;
-import dev.tidelock.replication.TransportOptions;
+import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.TransportOptions;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.grpc.GrpcServer;
@@ -37,7 +38,7 @@ public final class TidelockServer implements AutoCloseable {
     /** Starts the server's share of the cluster. */
     @FunctionalInterface
     interface MemberFactory {
-        Member start(MemberConfig config) throws IOException;
+        Member start(MemberConfig config, ServerLoop loop) throws IOException;
     }
 
     @FunctionalInterface
@@ -71,11 +72,13 @@ public final class TidelockServer implements AutoCloseable {
         Gatekeeper gatekeeper = Gatekeeper.of(credentials);
         Closer parts = Closer.create();
         try {
-            var network = new Network();
+            var loop = ServerLoop.start();
+            parts.register(loop::close);
+            var network = new Network(loop);
             parts.register(network::close);
             // The listeners close after the member has handed over its shards, so that clients are told where to go.
             Closer listeners = parts.register(Closer.create());
-            Member member = members.start(memberConfig(config, addresses, credentials));
+            Member member = members.start(memberConfig(config, addresses, credentials), loop);
             parts.register(member::close);
 
             var admin = new AdminApi(member.admin());

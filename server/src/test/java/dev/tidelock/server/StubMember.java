@@ -49,7 +49,7 @@ final class StubMember implements Member, Directory {
                 .http(free.get(1))
                 .build();
         var member = new StubMember(config);
-        member.server.complete(TidelockServer.start(config, _ -> member));
+        member.server.complete(TidelockServer.start(config, (_, _) -> member));
         return member;
     }
 

@@ -15,7 +15,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.model.Release;
-import dev.tidelock.replication.Transport;
+import dev.tidelock.net.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

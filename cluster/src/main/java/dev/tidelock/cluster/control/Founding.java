@@ -9,7 +9,7 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Leaders;
-import dev.tidelock.replication.Transport;
+import dev.tidelock.net.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

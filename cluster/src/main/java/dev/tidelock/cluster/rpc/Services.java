@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Service;
-import dev.tidelock.replication.Transport;
+import dev.tidelock.net.Transport;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

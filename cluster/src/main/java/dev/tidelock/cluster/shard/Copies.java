@@ -5,9 +5,9 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.Transport;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
-import dev.tidelock.replication.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -45,8 +45,8 @@ public final class Copies {
             Copy.CatalogDuty duty) {
         this.self = transport.serverId();
         this.replication = replication;
-        this.context =
-                new Copy.Context(view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
+        this.context = new Copy.Context(
+                transport.loop(), view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 

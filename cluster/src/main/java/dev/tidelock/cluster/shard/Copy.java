@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
@@ -33,7 +34,7 @@ public final class Copy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    record Context(CatalogView view, Leaders leaders, Frames frames, Tally tally, CatalogDuty duty) {}
+    record Context(Loop loop, CatalogView view, Leaders leaders, Frames frames, Tally tally, CatalogDuty duty) {}
 
     private final int shard;
     private final Context context;
@@ -193,7 +194,7 @@ public final class Copy {
         @Override
         public synchronized void began(long term, Engine engine, Map<String, Long> fences) {
             engine.admin().limitStoredBytes(heapShare());
-            EngineHost next = new EngineHost(shard, term, engine, fences, this, context.tally());
+            EngineHost next = new EngineHost(context.loop(), shard, term, engine, fences, this, context.tally());
             host = next;
             elected(term);
             next.start();

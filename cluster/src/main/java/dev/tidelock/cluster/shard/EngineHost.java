@@ -1,35 +1,29 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Appender;
+import io.netty.util.concurrent.Ticker;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs a shard's engine for one term, on a thread of its own. While that thread sleeps, the network thread that brings
- * a small frame takes the turn itself, so a relay wakes nobody.
- */
+/** Runs a shard's engine for one term, on a strand of the server's loop. */
 public final class EngineHost implements Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
-    private static final long CLOCK_ORIGIN = System.nanoTime();
-    private static final long MAX_SLEEP_NANOS = 1_000_000_000;
-    private static final int SMALL_FRAME_BYTES = 256 << 10;
-    private static final long NO_ROOM_SLEEP_NANOS = 5_000_000;
 
     /** What a host needs from the server around it. */
     interface Surroundings {
@@ -49,43 +43,52 @@ public final class EngineHost implements Leadership {
     private final long term;
     private final Surroundings surroundings;
     private final Tally tally;
-    private final Thread thread;
+    private final Executor strand;
+    private final Loop.Alarm alarm;
+    private final AtomicBoolean workDue = new AtomicBoolean();
+    private final Runnable work = this::work;
     private final Inbox inbox = new Inbox();
     private final EndActions endActions = new EndActions();
     private final Set<Consumer<Server>> successorListeners = ConcurrentHashMap.newKeySet();
-    private final ReentrantLock turning = new ReentrantLock();
     private volatile boolean ended;
-    private volatile boolean wakeOnInput;
+    private volatile boolean wakeOnInput = true;
     private volatile boolean relayDue;
 
-    // Guarded by turning.
+    // These belong to the strand.
     private final Map<String, Long> fences;
     private final Turns turns;
-    /** Zero unless the engine's thread sleeps. */
-    private long sleepsUntilNanos;
+    private boolean finished;
 
-    EngineHost(int shard, long term, Engine engine, Map<String, Long> fences, Surroundings surroundings, Tally tally) {
+    EngineHost(
+            Loop loop,
+            int shard,
+            long term,
+            Engine engine,
+            Map<String, Long> fences,
+            Surroundings surroundings,
+            Tally tally) {
         this.shard = shard;
         this.term = term;
         this.fences = new HashMap<>(fences);
         this.surroundings = surroundings;
         this.tally = tally;
         turns = new Turns(engine, term, inbox, tally, frame -> surroundings.send(term, frame), this::recordEnded);
-        thread = Thread.ofPlatform().name("shard-" + shard).daemon().unstarted(this::run);
+        strand = loop.strand();
+        alarm = loop.alarm(this::wake);
     }
 
-    /** The engine's clock, which is never negative. */
+    /** The engine's clock, which is the loop's. */
     static long nowNanos() {
-        return System.nanoTime() - CLOCK_ORIGIN;
+        return Ticker.systemTicker().nanoTime();
     }
 
     void start() {
-        thread.start();
+        wake();
     }
 
     void end() {
         ended = true;
-        LockSupport.unpark(thread);
+        wake();
     }
 
     boolean ended() {
@@ -112,75 +115,32 @@ public final class EngineHost implements Leadership {
         }
         inbox.add(bytes, task);
         if (wakeOnInput) {
-            wakeOnInput = false;
-            LockSupport.unpark(thread);
+            wake();
         }
         return true;
     }
 
     /** Takes a message that has a frame from that offset on. */
     void receive(byte[] message, int offset) {
-        if (!passHere(message, offset)) {
-            receive(UnsafeByteOperations.unsafeWrap(message, offset, message.length - offset));
-        }
-    }
-
-    private boolean passHere(byte[] message, int offset) {
-        if (!turning.tryLock()) {
-            return false;
-        }
-        try {
-            int nextHop = ended ? -1 : turns.pass(message, offset);
-            if (nextHop >= 0) {
-                surroundings.pass(term, nextHop, message);
-            }
-            return nextHop >= 0;
-        } finally {
-            turning.unlock();
-        }
-    }
-
-    private void receive(ByteString frame) {
         if (inbox.overflowing()) {
             tally.framesDropped.increment();
         } else if (!ended) {
-            inbox.addFrame(frame);
+            inbox.addFrame(message.length, engine -> {
+                int nextHop = turns.pass(message, offset);
+                if (nextHop >= 0) {
+                    surroundings.pass(term, nextHop, message);
+                } else {
+                    engine.receive(UnsafeByteOperations.unsafeWrap(message, offset, message.length - offset));
+                }
+            });
             relayDue = true;
-            if (inbox.bytes() > SMALL_FRAME_BYTES || !turnHere()) {
-                LockSupport.unpark(thread);
-            }
-        }
-    }
-
-    /** Returns whether the engine's thread can sleep on. */
-    private boolean turnHere() {
-        if (!turning.tryLock()) {
-            return false;
-        }
-        try {
-            if (ended || sleepsUntilNanos == 0) {
-                return false;
-            }
-            // With no record outstanding, the log has room and cannot block this thread.
-            if (!turns.awaitsCommit() && turns.allowedNanos() <= nowNanos()) {
-                relayDue = false;
-                turns.take(surroundings.group());
-            } else {
-                relayDue = false;
-                turns.relay();
-            }
-            return turns.dueNanos() >= sleepsUntilNanos;
-        } catch (RuntimeException | Error e) {
-            broke(e);
-            return false;
-        } finally {
-            turning.unlock();
+            wake();
         }
     }
 
     private void recordEnded(boolean saved) {
         if (saved) {
-            LockSupport.unpark(thread);
+            wake();
         } else {
             end();
         }
@@ -259,16 +219,32 @@ public final class EngineHost implements Leadership {
         successorListeners.forEach(listener -> listener.accept(successor));
     }
 
-    private void run() {
-        turning.lock();
+    private void wake() {
+        if (workDue.compareAndSet(false, true)) {
+            strand.execute(work);
+        }
+    }
+
+    private void work() {
+        workDue.set(false);
+        if (finished) {
+            return;
+        }
         try {
-            serve(surroundings.group());
+            // Read first, since a term's last commits come before its end.
+            finished = ended;
+            boolean committed = turns.answer();
+            if (!finished) {
+                serve(committed);
+            }
         } catch (RuntimeException | Error e) {
+            finished = true;
             broke(e);
-        } finally {
+        }
+        if (finished) {
+            alarm.close();
             endActions.runAll(shard);
             inbox.close();
-            turning.unlock();
         }
     }
 
@@ -284,38 +260,20 @@ public final class EngineHost implements Leadership {
         surroundings.broke(this);
     }
 
-    private void serve(Appender group) {
-        while (!ended) {
-            // A commit releases votes and decisions.
-            boolean committed = turns.answer();
-            long now = nowNanos();
-            if (!turns.hasRoom(group)) {
-                LockSupport.parkNanos(NO_ROOM_SLEEP_NANOS);
-            } else if (turns.allowedNanos() <= now && turns.wantedNanos() <= now) {
-                relayDue = false;
-                turns.take(group);
-            } else if (committed || relayDue) {
-                relayDue = false;
-                turns.relay();
-            } else {
-                sleep(now);
-            }
+    private void serve(boolean committed) {
+        // A commit releases votes and decisions.
+        boolean relay = committed || relayDue;
+        relayDue = false;
+        long now = nowNanos();
+        if (turns.hasRoom() && turns.allowedNanos() <= now && turns.wantedNanos() <= now) {
+            turns.take(surroundings.group());
+        } else if (turns.hasRoom() && relay) {
+            turns.relay();
         }
-        turns.answer();
-    }
-
-    private void sleep(long now) {
-        // Set before the look at the inbox, so that an input either is seen or wakes the thread.
+        // Set before the look at the inbox, so that an input either is seen or wakes the strand.
         wakeOnInput = true;
-        sleepsUntilNanos = Math.min(turns.dueNanos(), now + MAX_SLEEP_NANOS);
-        if (sleepsUntilNanos <= turns.allowedNanos()) {
-            wakeOnInput = false;
-        }
-        long sleepNanos = sleepsUntilNanos - now;
-        turning.unlock();
-        LockSupport.parkNanos(sleepNanos);
-        turning.lock();
-        sleepsUntilNanos = 0;
-        wakeOnInput = false;
+        long dueNanos = turns.dueNanos();
+        wakeOnInput = dueNanos > turns.allowedNanos();
+        alarm.set(dueNanos);
     }
 }

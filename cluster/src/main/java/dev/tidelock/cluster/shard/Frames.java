@@ -2,7 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.engine.Turn;
-import dev.tidelock.replication.Transport;
+import dev.tidelock.net.Transport;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class Frames {
     void pass(int fromShard, long term, int toShard, byte[] message) {
         String server = address(fromShard, term, toShard, message);
         if (server != null) {
-            transport.sendAtOnce(server, Channels.FRAMES, message);
+            transport.send(server, Channels.FRAMES, message);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,8 +26,8 @@ final class Inbox {
         add(new Task((long) size + TASK_OVERHEAD_BYTES, false, work));
     }
 
-    void addFrame(ByteString frame) {
-        add(new Task((long) frame.size() + TASK_OVERHEAD_BYTES, true, engine -> engine.receive(frame)));
+    void addFrame(int size, Consumer<Engine> work) {
+        add(new Task((long) size + TASK_OVERHEAD_BYTES, true, work));
     }
 
     private void add(Task task) {

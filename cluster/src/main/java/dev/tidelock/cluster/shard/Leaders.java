@@ -6,7 +6,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Channels;
-import dev.tidelock.replication.Transport;
+import dev.tidelock.net.Transport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;

@@ -14,6 +14,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Appender;
 import dev.tidelock.replication.Group;
 import java.util.HashMap;
@@ -32,14 +33,16 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
     private final Map<Integer, EngineHost> hosts = new HashMap<>();
     private final Map<String, Route> routes = new HashMap<>();
 
-    public MockUp(Server self, String name, Connector connector, List<PlacementRule> rules) {
+    public MockUp(Loop loop, Server self, String name, Connector connector, List<PlacementRule> rules) {
         this.self = self;
         this.name = name;
         for (Part part :
                 Planner.plan(name, 1, connector, rules, ShardSlot.madeUp(rules)).parts()) {
             Engine engine = ShardState.empty(part.shard()).lead(TERM, EngineHost.nowNanos());
             engine.admin().install(part, List.of(), () -> {});
-            hosts.put(part.shard(), new EngineHost(part.shard(), TERM, engine, Map.of(), new Vacuum(), new Tally()));
+            hosts.put(
+                    part.shard(),
+                    new EngineHost(loop, part.shard(), TERM, engine, Map.of(), new Vacuum(), new Tally()));
             part.fragments().stream()
                     .flatMap(fragment -> fragment.ends().stream())
                     .filter(end -> end.kind() == End.Kind.PUT || end.kind() == End.Kind.TAKE)
@@ -73,11 +76,6 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
         @Override
         public void append(long expectedTerm, byte[] record, Group.Completion completion) {
             completion.completed(true);
-        }
-
-        @Override
-        public boolean hasRoom() {
-            return true;
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -55,11 +56,16 @@ public final class Regrouping {
         }
         Optional<String> successor = Handovers.successor(self, report, shard.target());
         if (!shard.target().contains(self) && successor.isPresent()) {
-            // A handover is quicker than the election that follows when a leader removes itself.
+            // A leader cannot remove itself.
             Waiting.result(copy.group().transferLeadership(successor.get()));
             throw Waiting.unavailable("server " + successor.get() + " leads now");
         }
-        Waiting.result(copy.group().changeMembers(Set.copyOf(shard.target())));
+        Set<String> members = new HashSet<>(shard.target());
+        boolean leaving = members.add(self);
+        Waiting.result(copy.group().changeMembers(members));
+        if (leaving) {
+            throw Waiting.unavailable("server " + self + " has yet to hand over");
+        }
         return true;
     }
 

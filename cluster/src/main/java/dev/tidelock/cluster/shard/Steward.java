@@ -10,7 +10,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.rpc.Deadline;
-import dev.tidelock.replication.Transport;
+import dev.tidelock.net.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -63,12 +63,8 @@ final class Turns {
         return pacing.requestGapNanos();
     }
 
-    boolean awaitsCommit() {
-        return uncommittedRecords > 0;
-    }
-
-    boolean hasRoom(Appender group) {
-        return uncommittedBytes < MAX_UNCOMMITTED_BYTES && group.hasRoom();
+    boolean hasRoom() {
+        return uncommittedBytes < MAX_UNCOMMITTED_BYTES;
     }
 
     /** No whole turn may be taken before this. */
@@ -83,7 +79,7 @@ final class Turns {
 
     /** When {@link #take} or {@link #answer} is next due. */
     long dueNanos() {
-        return Math.min(gatheredAtNanos, Math.max(allowedNanos(), wantedNanos()));
+        return hasRoom() ? Math.min(gatheredAtNanos, Math.max(allowedNanos(), wantedNanos())) : gatheredAtNanos;
     }
 
     void take(Appender group) {

@@ -7,8 +7,9 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Channels;
-import dev.tidelock.replication.Transport;
-import dev.tidelock.replication.TransportOptions;
+import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.Transport;
+import dev.tidelock.net.TransportOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,12 +17,16 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class LeadersTest {
-    private static Transport start(String id) throws IOException {
+    @AutoClose
+    private final ServerLoop loop = ServerLoop.start();
+
+    private Transport start(String id) throws IOException {
         return Transport.start(
-                new TransportOptions("harbour", id, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+                loop, new TransportOptions("harbour", id, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
     }
 
     @Test

@@ -1,13 +1,10 @@
 package dev.tidelock.replication.raft;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,83 +23,34 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class Gate {
-    private final Wire wire;
-    private final List<String> expected;
-    private final boolean forced;
-    private final Supplier<Answer> own;
-    private final Map<String, String> whySilent = new ConcurrentHashMap<>();
-    private volatile List<String> missing;
-    private volatile Position floor = Position.EMPTY;
-    private volatile long spentTerm;
-    private volatile boolean open;
-    private volatile boolean stranded;
+    private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long LAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    // Owned by the thread that asks.
+    private final Raft raft;
+    private final Host host;
+    private final Map<String, String> whySilent = new HashMap<>();
+    private boolean open;
+    private long spentTerm;
+    private Position floor = Position.EMPTY;
+    private boolean stranded;
+
     private @Nullable Census firstPass;
     private @Nullable Census pass;
+    private long nonce;
+    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private long askAtNanos;
 
-    private record Reply(String serverId, @Nullable Answer answer) {}
-
-    Gate(Wire wire, List<String> expected, boolean forced, Supplier<Answer> own) {
-        this.wire = wire;
-        this.expected = expected;
-        this.forced = forced;
-        this.own = own;
-        this.missing = expected.stream().filter(id -> !id.equals(wire.self())).toList();
+    Gate(Raft raft) {
+        this.raft = raft;
+        this.host = raft.host;
     }
 
-    /** Asks, and waits a short while for answers. True once both passes are over; until then, call it again. */
-    boolean ask() throws InterruptedException {
-        while (true) {
-            Census census = pass != null ? pass : new Census(wire.self(), own.get(), expected, forced);
-            pass = census;
-            if (!collect(census)) {
-                return false;
-            }
-            pass = null;
-            if (firstPass != null) {
-                floor = Comparators.max(firstPass.floor(), census.floor());
-                if (!open) {
-                    spentTerm = Math.max(firstPass.highestTerm(), census.highestTerm());
-                }
-                firstPass = null;
-                return true;
-            }
-            firstPass = census;
-        }
+    boolean isOpen() {
+        return open;
     }
 
-    /** Asks again even those that have answered, who may since have removed the one that is missing. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are queued.
-    private boolean collect(Census census) throws InterruptedException {
-        BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
-        var asked = census.toAsk();
-        for (String server : asked) {
-            wire.question(server).whenComplete((answer, failure) -> {
-                whySilent.put(
-                        server,
-                        failure == null
-                                ? "it was started with the members "
-                                        + String.join(", ", answer.members().all())
-                                : String.valueOf(
-                                        Throwables.getRootCause(failure).getMessage()));
-                replies.add(new Reply(server, answer));
-            });
-        }
-        missing = census.missing();
-        for (int left = asked.size(); left > 0 && !census.isOver(); left--) {
-            Reply reply = replies.take();
-            if (reply.answer() != null) {
-                census.record(reply.serverId(), reply.answer());
-                missing = census.missing();
-            }
-        }
-        stranded = missing.isEmpty() && census.isStranded();
-        if (stranded) {
-            // This copy's own answer may change too.
-            pass = null;
-        }
-        return census.isOver();
+    Position floor() {
+        return floor;
     }
 
     /** Whether all have answered, and {@linkplain Census#isStranded none has the records}. */
@@ -110,37 +58,83 @@ final class Gate {
         return stranded;
     }
 
-    /** Call once {@link #spentTerm} is saved. */
-    void open() {
-        open = true;
-    }
-
-    boolean isOpen() {
-        return open;
-    }
-
-    long spentTerm() {
-        return spentTerm;
-    }
-
-    Position floor() {
-        return floor;
-    }
-
     /** Whether this copy may vote, in a term, for a candidate whose log ends at a position. */
     boolean mayElect(long term, Position candidate) {
         return open && term > spentTerm && candidate.reaches(floor);
+    }
+
+    long dueNanos() {
+        return askAtNanos;
+    }
+
+    /** Asks again even those that have answered, who may since have removed the one that is missing. */
+    void ask() {
+        askAtNanos = host.nowNanos() + pauseNanos;
+        pauseNanos = Math.min(2 * pauseNanos, LAST_PAUSE_NANOS);
+        if (pass == null) {
+            pass = new Census(raft.self, raft.answer(), raft.plan.members(), raft.plan.forced());
+            nonce = host.randomLong();
+        }
+        pass.toAsk().forEach(server -> host.send(server, new Message.Question(nonce)));
+        review(pass);
+    }
+
+    void stopAsking() {
+        firstPass = null;
+        pass = null;
+    }
+
+    void hear(String from, Message.Reply reply) {
+        if (pass != null && reply.nonce() == nonce) {
+            whySilent.put(
+                    from,
+                    "it was started with the members "
+                            + String.join(", ", reply.answer().members().all()));
+            pass.record(from, reply.answer());
+            review(pass);
+        }
+    }
+
+    void hear(String from, Message.Absent absent) {
+        whySilent.put(from, absent.reason());
+    }
+
+    private void review(Census census) {
+        if (!census.missing().isEmpty()) {
+            return;
+        }
+        // If it is stranded the pass begins again, since this copy's own answer may change too.
+        pass = null;
+        whySilent.clear();
+        stranded = census.isStranded();
+        if (stranded) {
+            return;
+        }
+        Census first = firstPass;
+        if (first == null) {
+            firstPass = census;
+            ask();
+            return;
+        }
+        firstPass = null;
+        floor = Comparators.max(first.floor(), census.floor());
+        if (!open) {
+            open = true;
+            spentTerm = Math.max(first.highestTerm(), census.highestTerm());
+            raft.admit(spentTerm);
+        }
     }
 
     String waitingFor() {
         if (stranded) {
             return "an operator: the data of every copy is damaged or missing";
         }
-        List<String> servers = missing;
-        return servers.isEmpty()
+        List<String> missing = pass == null ? List.of() : pass.missing();
+        return missing.isEmpty()
                 ? "the other copies to say how far the log goes"
-                : servers.stream()
-                        .map(id -> id + " to say how far the log goes (" + whySilent.getOrDefault(id, "asked") + ")")
+                : missing.stream()
+                        .map(id -> id + " to say how far the log goes ("
+                                + whySilent.getOrDefault(id, "it does not answer") + ")")
                         .collect(Collectors.joining(", and for "));
     }
 }

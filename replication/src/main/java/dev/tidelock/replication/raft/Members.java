@@ -1,64 +1,70 @@
 package dev.tidelock.replication.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
+import com.google.common.io.ByteStreams;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The servers that hold a group's copies, sorted.
  *
  * @param outgoing during a change, the members from before it, whose majority also counts; otherwise empty
  */
-record Members(List<String> current, List<String> outgoing) {
-    Members {
+public record Members(List<String> current, List<String> outgoing) {
+    public Members {
         current = current.stream().distinct().sorted().toList();
         outgoing = outgoing.stream().distinct().sorted().toList();
     }
 
-    static Members of(Collection<String> serverIds) {
+    public static Members of(Collection<String> serverIds) {
         return new Members(List.copyOf(serverIds), List.of());
     }
 
-    static Members ofPeers(List<PeerId> current, @Nullable List<PeerId> outgoing) {
-        return new Members(serverIds(current), outgoing == null ? List.of() : serverIds(outgoing));
+    public List<String> all() {
+        return isJoint()
+                ? Stream.concat(current.stream(), outgoing.stream())
+                        .distinct()
+                        .sorted()
+                        .toList()
+                : current;
     }
 
-    List<String> all() {
-        return Stream.concat(current.stream(), outgoing.stream())
-                .distinct()
-                .sorted()
-                .toList();
+    boolean isJoint() {
+        return !outgoing.isEmpty();
     }
 
-    Configuration configuration() {
-        return new Configuration(peers(current));
+    boolean isQuorum(Predicate<String> agrees) {
+        return reachedByQuorum(server -> agrees.test(server) ? 1 : 0) > 0;
     }
 
-    /** The library names a peer by host and port. Our host is the server's id, so addresses can change. */
-    static PeerId peer(String serverId) {
-        return new PeerId(URLEncoder.encode(serverId, UTF_8), 1);
+    /** The highest value that a majority has reached, and during a change a majority of the outgoing too. */
+    long reachedByQuorum(ToLongFunction<String> value) {
+        long reached = reachedByMajority(current, value);
+        return isJoint() ? Math.min(reached, reachedByMajority(outgoing, value)) : reached;
     }
 
-    static List<PeerId> peers(List<String> serverIds) {
-        return serverIds.stream().map(Members::peer).toList();
+    private static long reachedByMajority(List<String> servers, ToLongFunction<String> value) {
+        long[] values = new long[servers.size()];
+        Arrays.setAll(values, i -> value.applyAsLong(servers.get(i)));
+        Arrays.sort(values);
+        return values[(values.length - 1) / 2];
     }
 
-    static String serverId(Endpoint endpoint) {
-        return URLDecoder.decode(endpoint.getIp(), UTF_8);
+    /** As the payload of an entry. This is a stored format. */
+    ByteBuffer toPayload() {
+        ByteArrayDataOutput output = ByteStreams.newDataOutput();
+        writeTo(output);
+        return ByteBuffer.wrap(output.toByteArray());
     }
 
-    private static List<String> serverIds(List<PeerId> peers) {
-        return peers.stream().map(peer -> serverId(peer.getEndpoint())).toList();
+    static Members ofPayload(ByteBuffer payload) {
+        return readFrom(ByteStreams.newDataInput(payload.array(), payload.arrayOffset() + payload.position()));
     }
 
     void writeTo(ByteArrayDataOutput output) {

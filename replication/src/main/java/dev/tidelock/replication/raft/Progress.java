@@ -1,82 +1,194 @@
 package dev.tidelock.replication.raft;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import dev.tidelock.replication.GroupStatus;
-import java.time.Duration;
-import java.util.HashMap;
+import dev.tidelock.replication.raft.Message.Append;
+import dev.tidelock.replication.raft.Message.Mismatch;
+import dev.tidelock.replication.storage.Entry;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 
-/** How far each follower has got, from its replies to the leader. No commit depends on it. */
+/**
+ * A leader's dealings with one follower. It streams entries without waiting for replies. When the follower lacks one,
+ * or is away, it only probes, until a reply says where the logs agree.
+ */
 final class Progress {
-    private final long freshNanos;
-    private final Map<String, Follower> followers = new HashMap<>();
-    private long committedIndex;
+    private static final long WINDOW_BYTES = 16 << 20;
 
-    private static final class Follower {
-        long acknowledgedIndex;
-        boolean current;
-        long currentAtNanos;
-        long heardAtNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
+    /** Smaller, since a copy that is catching up must leave both servers time for their clients. */
+    private static final long WINDOW_FROM_DISK_BYTES = 2 << 20;
+
+    private static final long MESSAGE_BYTES = 512 << 10;
+
+    private record Flight(long lastIndex, long bytes) {}
+
+    private final String server;
+    private final long term;
+    private final Host host;
+    private final RaftLog log;
+    private final Queue<Flight> flights = new ArrayDeque<>();
+    private long bytesInFlight;
+    private long matchIndex;
+    private long nextIndex;
+    private boolean probing;
+    private boolean loading;
+    private boolean absent;
+    private boolean ended;
+    private long repliedNanos;
+
+    // It had at currentNanos all that was committed then. It will have that for goalNanos when it reaches goalIndex.
+    private long currentNanos = Long.MIN_VALUE / 2;
+    private long goalNanos = currentNanos;
+    private long goalIndex;
+
+    Progress(String server, long term, Host host, RaftLog log) {
+        this.server = server;
+        this.term = term;
+        this.host = host;
+        this.log = log;
+        nextIndex = log.last().index() + 1;
+        repliedNanos = host.nowNanos();
     }
 
-    /** What to remember of a request until its reply comes, without holding on to its records. */
-    record Sent(long lastIndex, long committedIndex) {
-        static Sent of(AppendEntriesRequest request) {
-            return new Sent(request.getPrevLogIndex() + request.getEntriesCount(), request.getCommittedIndex());
+    long matchIndex() {
+        return matchIndex;
+    }
+
+    /** The last entry that it will not be sent again, if all goes well. */
+    long sentIndex() {
+        return nextIndex - 1;
+    }
+
+    long repliedNanos() {
+        return repliedNanos;
+    }
+
+    long lostFromNanos() {
+        return absent ? 0 : Math.min(host.suspectedFromNanos(server), repliedNanos + Raft.LONGEST_SILENCE_NANOS);
+    }
+
+    boolean isPresent() {
+        return host.nowNanos() < lostFromNanos();
+    }
+
+    /** Whether it takes part, and holds what was committed at most that long ago. */
+    boolean isWithin(long lagNanos) {
+        return isPresent()
+                && !probing
+                && matchIndex > 0
+                && (matchIndex >= log.commitIndex() || host.nowNanos() - currentNanos <= lagNanos);
+    }
+
+    /** Sends what the window has room for. */
+    void stream() {
+        while (!probing && !loading && !ended && nextIndex <= log.last().index() && bytesInFlight < WINDOW_BYTES) {
+            if (nextIndex <= log.baseIndex()) {
+                probeAfter(nextIndex - 1);
+                return;
+            }
+            List<Entry> entries = log.cached(nextIndex, log.last().index(), MESSAGE_BYTES);
+            if (entries.isEmpty()) {
+                load();
+                return;
+            }
+            send(entries);
         }
     }
 
-    /** A follower counts as caught up for {@code freshNanos} after it has shown that it is. */
-    Progress(long freshNanos) {
-        this.freshNanos = freshNanos;
-    }
-
-    void heardFrom(String serverId) {
-        heardFrom(serverId, 0);
-    }
-
-    /** Its silence counts only once {@code excusedNanos} have passed. */
-    synchronized void heardFrom(String serverId, long excusedNanos) {
-        followers.computeIfAbsent(serverId, _ -> new Follower()).heardAtNanos = System.nanoTime() + excusedNanos;
-    }
-
-    /** How long ago it was last true that a majority, counting this copy, had been heard from since. */
-    synchronized long majoritySilentNanos(String self, Members members) {
-        return Math.max(majoritySilentNanos(self, members.current()), majoritySilentNanos(self, members.outgoing()));
-    }
-
-    private long majoritySilentNanos(String self, List<String> members) {
-        long now = System.nanoTime();
-        return members.stream()
-                .mapToLong(id -> id.equals(self) ? 0 : now - followers.getOrDefault(id, new Follower()).heardAtNanos)
-                .sorted()
-                .skip(members.size() / 2)
-                .findFirst()
-                .orElse(0);
-    }
-
-    synchronized void replied(String serverId, Sent request, boolean accepted) {
-        committedIndex = Math.max(committedIndex, request.committedIndex());
-        Follower follower = followers.computeIfAbsent(serverId, _ -> new Follower());
-        if (!accepted) {
-            follower.current = false;
-            return;
-        }
-        // A follower that has refused something may have come back with less than it had.
-        follower.acknowledgedIndex =
-                follower.current ? Math.max(follower.acknowledgedIndex, request.lastIndex()) : request.lastIndex();
-        if (request.lastIndex() >= request.committedIndex()) {
-            follower.current = true;
-            follower.currentAtNanos = System.nanoTime();
+    private void load() {
+        if (bytesInFlight < WINDOW_FROM_DISK_BYTES) {
+            loading = true;
+            log.load(nextIndex, log.last().index(), MESSAGE_BYTES, entries -> {
+                loading = false;
+                if (!probing
+                        && !ended
+                        && !entries.isEmpty()
+                        && entries.getFirst().index() == nextIndex) {
+                    send(entries);
+                }
+                stream();
+            });
         }
     }
 
-    synchronized GroupStatus.Copy of(String serverId) {
-        Follower follower = followers.getOrDefault(serverId, new Follower());
-        return new GroupStatus.Copy(
-                serverId,
-                Math.max(0, committedIndex - follower.acknowledgedIndex),
-                follower.current && System.nanoTime() - follower.currentAtNanos < freshNanos);
+    private void send(List<Entry> entries) {
+        host.send(server, new Append(term, log.positionAt(nextIndex - 1), entries, log.commitIndex()));
+        if (!entries.isEmpty()) {
+            long bytes = 0;
+            for (Entry entry : entries) {
+                bytes += entry.weight();
+            }
+            flights.add(new Flight(entries.getLast().index(), bytes));
+            bytesInFlight += bytes;
+            nextIndex = entries.getLast().index() + 1;
+        }
+    }
+
+    /** Its reply, or the mismatch, also makes up for any message that was lost. */
+    void heartbeat() {
+        if (probing || isPresent()) {
+            probe();
+        } else {
+            probeAfter(nextIndex - 1);
+        }
+    }
+
+    private void probe() {
+        if (nextIndex <= log.baseIndex()) {
+            host.send(server, new Message.Offer(term, log.snapshot()));
+        } else {
+            send(List.of());
+        }
+    }
+
+    private void probeAfter(long index) {
+        probing = true;
+        nextIndex = index + 1;
+        flights.clear();
+        bytesInFlight = 0;
+        probe();
+    }
+
+    void saved(long index) {
+        heard();
+        matchIndex = Math.max(matchIndex, index);
+        if (matchIndex >= goalIndex) {
+            currentNanos = matchIndex >= log.commitIndex() ? repliedNanos : goalNanos;
+            goalNanos = repliedNanos;
+            goalIndex = log.commitIndex();
+        }
+        while (!flights.isEmpty() && flights.element().lastIndex() <= index) {
+            bytesInFlight -= flights.remove().bytes();
+        }
+        if (index >= nextIndex - 1) {
+            probing = index < log.baseIndex();
+            nextIndex = index + 1;
+        }
+        stream();
+    }
+
+    void mismatch(Mismatch mismatch) {
+        heard();
+        // While it probes, replies to what it streamed before are still coming.
+        if (!probing || mismatch.previousIndex() == nextIndex - 1) {
+            long index = log.lastPossibleMatch(mismatch.hint());
+            // It may have come back with less than it had.
+            matchIndex = Math.min(matchIndex, index);
+            currentNanos = Long.MIN_VALUE / 2;
+            probeAfter(index);
+        }
+    }
+
+    /** It will pass its gate before it next replies, and may have forgotten anything. */
+    void absent() {
+        absent = true;
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    private void heard() {
+        absent = false;
+        repliedNanos = host.nowNanos();
     }
 }

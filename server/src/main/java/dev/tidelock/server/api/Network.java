@@ -1,7 +1,9 @@
 package dev.tidelock.server.api;
 
 import com.google.common.collect.ImmutableList;
-import dev.tidelock.replication.transport.Sockets;
+import dev.tidelock.net.Loop;
+import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.Sockets;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -10,12 +12,25 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that serve clients, shared by gRPC and HTTP. */
 public final class Network implements AutoCloseable {
-    private final EventLoopGroup threads = Sockets.newThreads(new DefaultThreadFactory("tidelock-api"));
-    private final ImmutableList<EventExecutor> each = ImmutableList.copyOf(threads);
+    /** With more cores than this, clients get threads of their own. With fewer, waking one costs more than it gives. */
+    private static final int SHARED_LOOP_CORES = Integer.getInteger("tidelock.trial.sharedLoopCores", 2);
+
+    private final ServerLoop loop;
+    private final EventLoopGroup threads;
+    private final ImmutableList<EventExecutor> each;
     private final Liveness liveness = new Liveness(System::nanoTime);
 
-    public Network() {
+    public Network(ServerLoop loop) {
+        this.loop = loop;
+        threads = Runtime.getRuntime().availableProcessors() <= SHARED_LOOP_CORES
+                ? loop
+                : Sockets.newThreads(new DefaultThreadFactory("tidelock-api"));
+        each = ImmutableList.copyOf(threads);
         var _ = threads.scheduleWithFixedDelay(liveness::pulse, 0, Liveness.PULSE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public Loop loop() {
+        return loop;
     }
 
     public Liveness liveness() {
@@ -47,6 +62,8 @@ public final class Network implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownGracefully(20, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+        if (!threads.equals(loop)) {
+            threads.shutdownGracefully(20, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+        }
     }
 }

@@ -2,7 +2,7 @@ package dev.tidelock.server.security;
 
 import com.auth0.jwt.algorithms.Algorithm;
 import com.google.common.net.InetAddresses;
-import dev.tidelock.replication.TlsIdentity;
+import dev.tidelock.net.TlsIdentity;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.FileAlreadyExistsException;

@@ -1,7 +1,7 @@
 package dev.tidelock.server.security;
 
 import com.google.common.net.InetAddresses;
-import dev.tidelock.replication.TlsIdentity;
+import dev.tidelock.net.TlsIdentity;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;

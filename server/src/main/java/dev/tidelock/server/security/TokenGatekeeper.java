@@ -7,7 +7,7 @@ import com.auth0.jwt.exceptions.TokenExpiredException;
 import com.auth0.jwt.interfaces.JWTVerifier;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.tidelock.replication.TlsIdentity;
+import dev.tidelock.net.TlsIdentity;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import java.io.IOException;

@@ -1,0 +1,272 @@
+package dev.tidelock.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.AbstractScheduledEventExecutor;
+import io.netty.util.concurrent.DefaultPromise;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.util.concurrent.Promise;
+import io.netty.util.internal.PlatformDependent;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** The real {@link Loop}, which is also a Netty event loop. Netty's own cannot change threads, as a {@link Driver} needs. */
+public final class ServerLoop extends AbstractScheduledEventExecutor implements IoEventLoop, Loop {
+    /** A cycle with more work than this leaves the rest until it has flushed and read again. */
+    private static final long CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final int TASKS_AT_A_TIME = 4096;
+    private static final Runnable NOTHING = () -> {};
+
+    private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
+    private final Queue<Strand> readyStrands = PlatformDependent.newMpscQueue();
+    private final Queue<Runnable> atEndOfCycle = new ArrayDeque<>();
+    private final Driver driver = new Driver("loop", this::drive);
+    private final Alarms alarms = new Alarms(this::reconsiderSleep);
+    private final IoHandler io = Sockets.handlers().newHandler(this);
+    private final Sleep sleep = new Sleep();
+    private final Promise<Boolean> termination = new DefaultPromise<>(GlobalEventExecutor.INSTANCE);
+    private volatile boolean stopping;
+    private boolean initialised;
+
+    private final class Sleep implements IoHandlerContext {
+        @Override
+        public boolean canBlock() {
+            return tasks.isEmpty() && readyStrands.isEmpty() && atEndOfCycle.isEmpty() && !stopping;
+        }
+
+        @Override
+        public long delayNanos(long unused) {
+            return Math.clamp(dueNanos() - nowNanos(), 0, TimeUnit.DAYS.toNanos(1));
+        }
+
+        @Override
+        public long deadlineNanos() {
+            long due = dueNanos();
+            return due == NEVER ? -1 : Math.max(0, due);
+        }
+
+        private long dueNanos() {
+            long scheduled = nextScheduledTaskDeadlineNanos();
+            return Math.min(alarms.nextNanos(), scheduled < 0 ? NEVER : scheduled);
+        }
+    }
+
+    private ServerLoop() {}
+
+    public static ServerLoop start() {
+        var loop = new ServerLoop();
+        loop.driver.start();
+        return loop;
+    }
+
+    private void drive() {
+        // Netty's allocators keep their caches only for the threads of event loops.
+        var _ = ThreadExecutorMap.setCurrentExecutor(this);
+        if (!initialised) {
+            initialised = true;
+            io.initialize();
+        }
+        while (!stopping) {
+            io.run(sleep);
+            long beganNanos = nowNanos();
+            fetchFromScheduledTaskQueue(tasks);
+            alarms.ring(beganNanos, tasks::add);
+            runTasks();
+            for (Strand strand; (strand = readyStrands.poll()) != null; ) {
+                if (!driver.lend(strand::runBatch)) {
+                    return;
+                }
+                runTasks();
+                if (nowNanos() - beganNanos > CYCLE_NANOS) {
+                    break;
+                }
+            }
+            for (int left = atEndOfCycle.size(); left > 0; left--) {
+                safeExecute(atEndOfCycle.remove());
+            }
+        }
+        finish();
+    }
+
+    private void runTasks() {
+        Runnable task;
+        for (int left = TASKS_AT_A_TIME; left > 0 && (task = tasks.poll()) != null; left--) {
+            safeExecute(task);
+        }
+    }
+
+    private void finish() {
+        runTasks();
+        io.prepareToDestroy();
+        runTasks();
+        cancelScheduledTasks();
+        io.destroy();
+        driver.stop();
+        termination.setSuccess(true);
+    }
+
+    @Override
+    public long nowNanos() {
+        return ticker().nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (isTerminated()) {
+            throw new RejectedExecutionException("the server has stopped");
+        }
+        tasks.add(task);
+        wake();
+    }
+
+    @Override
+    public void atEndOfCycle(Runnable task) {
+        atEndOfCycle.add(task);
+    }
+
+    @Override
+    public Alarm alarm(Runnable action) {
+        return alarms.add(action);
+    }
+
+    @Override
+    public Executor strand() {
+        return new Strand(ready -> {
+            readyStrands.add(ready);
+            wake();
+        });
+    }
+
+    private void reconsiderSleep() {
+        if (!driver.isHeldByCaller()) {
+            tasks.add(NOTHING);
+            wake();
+        }
+    }
+
+    private void wake() {
+        if (!driver.isHeldByCaller() && !isTerminated()) {
+            io.wakeup();
+        }
+    }
+
+    @Override
+    public boolean inEventLoop(Thread thread) {
+        return driver.isDriving(thread);
+    }
+
+    @Override
+    public ServerLoop next() {
+        return this;
+    }
+
+    @Override
+    public IoEventLoopGroup parent() {
+        return this;
+    }
+
+    @Override
+    public Future<IoRegistration> register(IoHandle handle) {
+        Promise<IoRegistration> registered = newPromise();
+        Runnable register = () -> {
+            try {
+                registered.setSuccess(io.register(handle));
+            } catch (Exception e) {
+                registered.setFailure(e);
+            }
+        };
+        if (inEventLoop()) {
+            register.run();
+        } else {
+            execute(register);
+        }
+        return registered;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public ChannelFuture register(Channel channel) {
+        return register(new DefaultChannelPromise(channel, this));
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public ChannelFuture register(ChannelPromise promise) {
+        return register(promise.channel(), promise);
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public ChannelFuture register(Channel channel, ChannelPromise promise) {
+        channel.unsafe().register(this, promise);
+        return promise;
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> type) {
+        return io.isCompatible(type);
+    }
+
+    @Override
+    public boolean isIoType(Class<? extends IoHandler> type) {
+        return io.getClass().equals(type);
+    }
+
+    /** Closes the sockets and ends the thread. Strands run no more, so stop their users first. */
+    @Override
+    public void close() {
+        shutdownGracefully().awaitUninterruptibly();
+    }
+
+    @Override
+    public Future<?> shutdownGracefully(long quietPeriod, long timeout, TimeUnit unit) {
+        stopping = true;
+        wake();
+        return termination;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public void shutdown() {
+        var _ = shutdownGracefully();
+    }
+
+    @Override
+    public Future<?> terminationFuture() {
+        return termination;
+    }
+
+    @Override
+    public boolean isShuttingDown() {
+        return stopping;
+    }
+
+    @Override
+    public boolean isShutdown() {
+        return isTerminated();
+    }
+
+    @Override
+    public boolean isTerminated() {
+        return termination.isDone();
+    }
+
+    @Override
+    public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+        return termination.await(timeout, unit);
+    }
+}

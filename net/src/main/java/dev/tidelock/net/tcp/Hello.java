@@ -1,0 +1,58 @@
+package dev.tidelock.net.tcp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first thing that each side of a connection says, the dialler first.
+ *
+ * @param lostRepliesUpTo replies to the receiver's requests up to this id may have been dropped
+ */
+record Hello(String clusterId, String serverId, String address, long lostRepliesUpTo) {
+    private static final int MAGIC = 0x544c4b50;
+    private static final int VERSION = 2;
+    private static final int PREFIX_BYTES = 8;
+
+    ByteBuf encode(ByteBufAllocator allocator) throws IOException {
+        ByteBuf buffer = allocator.buffer().writeInt(MAGIC).writeShort(VERSION).writeShort(0);
+        try (var output = new ByteBufOutputStream(buffer)) {
+            output.writeUTF(clusterId);
+            output.writeUTF(serverId);
+            output.writeUTF(address);
+            output.writeLong(lostRepliesUpTo);
+        }
+        return buffer.setShort(PREFIX_BYTES - Short.BYTES, buffer.readableBytes() - PREFIX_BYTES);
+    }
+
+    /** Consumes a hello, or nothing if it has not all arrived. */
+    static @Nullable Hello decode(ByteBuf buffer) throws IOException {
+        if (buffer.readableBytes() < PREFIX_BYTES) {
+            return null;
+        }
+        int start = buffer.readerIndex();
+        if (buffer.getInt(start) != MAGIC) {
+            throw new IOException("it is not a Tidelock server's peer port, or only one side uses TLS");
+        }
+        int version = buffer.getUnsignedShort(start + Integer.BYTES);
+        if (version != VERSION) {
+            throw new IOException("it speaks version " + version + " of the peer protocol, not " + VERSION);
+        }
+        int length = buffer.getUnsignedShort(start + PREFIX_BYTES - Short.BYTES);
+        if (buffer.readableBytes() < PREFIX_BYTES + length) {
+            return null;
+        }
+        try (var input = new ByteBufInputStream(buffer.skipBytes(PREFIX_BYTES).readSlice(length))) {
+            return new Hello(input.readUTF(), input.readUTF(), input.readUTF(), input.readLong());
+        }
+    }
+
+    void requireCluster(String ownClusterId) throws IOException {
+        if (!clusterId.isEmpty() && !ownClusterId.isEmpty() && !clusterId.equals(ownClusterId)) {
+            throw new IOException("it belongs to cluster " + clusterId + ", not " + ownClusterId);
+        }
+    }
+}

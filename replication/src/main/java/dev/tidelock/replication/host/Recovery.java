@@ -1,0 +1,53 @@
+package dev.tidelock.replication.host;
+
+import dev.tidelock.replication.raft.Checkpoint;
+import dev.tidelock.replication.raft.Stored;
+import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.Entry;
+import dev.tidelock.replication.storage.Log;
+import dev.tidelock.replication.storage.SnapshotFile;
+import dev.tidelock.replication.storage.Storage;
+import java.io.IOException;
+
+/** A copy's files, just opened, and what they hold. */
+record Recovery(Storage storage, Stored stored) {
+    private static final long MAX_SEGMENT_BYTES = 16 << 20;
+    private static final long FREE_BYTES_TO_RESUME = 8 << 20;
+
+    /** @param repair see {@link Storage.Options} */
+    static Recovery open(Setting setting, boolean repair, boolean failedBefore) throws IOException {
+        Disk disk = setting.surroundings.disk();
+        if (failedBefore
+                && disk.kind(setting.directory) != Disk.Kind.NOTHING
+                && disk.freeBytes(setting.directory) < FREE_BYTES_TO_RESUME) {
+            throw new IOException("it is full");
+        }
+        long segmentBytes = Math.min(MAX_SEGMENT_BYTES, setting.options.snapshotAfterBytes() / 4);
+        var stored = new Stored();
+        var options = new Storage.Options(segmentBytes, repair, setting.surroundings.random());
+        Storage storage = Storage.open(disk, setting.directory, options, stored::add);
+        try (SnapshotFile snapshot = storage.snapshots().openLatest()) {
+            if (snapshot != null) {
+                adopt(Checkpoint.ofLabel(snapshot.label()), storage.log(), stored);
+            }
+        } catch (IOException | RuntimeException e) {
+            storage.close();
+            throw e;
+        }
+        stored.setVote(storage.votes().term(), storage.votes().votedFor());
+        stored.setIncomplete(storage.isIncomplete());
+        return new Recovery(storage, stored);
+    }
+
+    /** A crash may have come after a snapshot was saved, and before the entries that it replaces were dropped. */
+    private static void adopt(Checkpoint snapshot, Log log, Stored stored) throws IOException {
+        stored.setSnapshot(snapshot);
+        long term = snapshot.position().term();
+        Entry last = log.read(snapshot.index());
+        Entry next = log.read(snapshot.index() + 1);
+        if ((last != null && last.term() != term) || (next != null && next.term() < term)) {
+            log.restartAt(snapshot.index() + 1);
+            stored.clearLog();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tidelock.replication.host;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tidelock.replication.Replication;
+import dev.tidelock.replication.ReplicationOptions;
+import dev.tidelock.replication.StateMachine;
+import dev.tidelock.replication.raft.Envelope;
+import dev.tidelock.replication.storage.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+
+/** A server's copies, and the routing of messages to them. */
+public final class Replicas implements Replication {
+    private static final Pattern GROUP_ID = Pattern.compile("[a-zA-Z][a-zA-Z0-9_-]{0,99}");
+
+    private final Surroundings surroundings;
+    private final Disk disk;
+    private final Path directory;
+    private final ReplicationOptions options;
+    private final Map<String, Replica> running = new ConcurrentSkipListMap<>();
+
+    // Guarded by this.
+    private int started;
+    private boolean closed;
+
+    public Replicas(Surroundings surroundings, Path directory, ReplicationOptions options) throws IOException {
+        this.surroundings = surroundings;
+        this.disk = surroundings.disk();
+        this.directory = directory;
+        this.options = options;
+        disk.ensureDirectory(directory);
+        Post.channels().forEach(channel -> surroundings.messenger().onMessage(channel, this::route));
+        surroundings.messenger().onPeerLost(_ -> running.values().forEach(Replica::tick));
+    }
+
+    private void route(String from, byte[] bytes) {
+        Envelope envelope = Envelope.decode(bytes);
+        Replica replica = running.get(envelope.groupId());
+        if (replica != null) {
+            replica.receive(from, envelope.message());
+        } else {
+            new Post(surroundings.messenger(), envelope.groupId(), 0)
+                    .decline(from, envelope.message(), "it runs no copy of " + envelope.groupId());
+        }
+    }
+
+    @Override
+    public synchronized Replica startGroup(
+            String groupId, Collection<String> members, StateMachine machine, BooleanSupplier hadRecords) {
+        Path folder = folder(groupId);
+        checkArgument(!members.isEmpty(), "a group needs members");
+        checkState(!closed, "replication is closed");
+        checkState(!running.containsKey(groupId), "%s is already running", groupId);
+        var post = new Post(surroundings.messenger(), groupId, started++);
+        var replica = new Replica(
+                new Setting(surroundings, post, folder, options, machine, hadRecords),
+                members.stream().distinct().toList(),
+                stopped -> running.remove(groupId, stopped));
+        running.put(groupId, replica);
+        replica.start();
+        return replica;
+    }
+
+    private Path folder(String groupId) {
+        checkArgument(GROUP_ID.matcher(groupId).matches(), "'%s' is not a group's id", groupId);
+        return directory.resolve(groupId);
+    }
+
+    @Override
+    public Set<String> storedGroups() {
+        try {
+            Set<String> stored = new HashSet<>();
+            for (Path path : disk.list(directory)) {
+                String name = path.getFileName().toString();
+                if (GROUP_ID.matcher(name).matches() && disk.kind(path) == Disk.Kind.DIRECTORY) {
+                    stored.add(name);
+                }
+            }
+            return stored;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void destroyGroup(String groupId) {
+        Path folder = folder(groupId);
+        Replica replica = running.get(groupId);
+        if (replica != null) {
+            replica.close();
+        }
+        try {
+            disk.delete(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        CompletableFuture.allOf(running.values().stream().map(Replica::stop).toArray(CompletableFuture[]::new))
+                .join();
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tidelock.replication.host;
+
+import dev.tidelock.net.Loop;
+import dev.tidelock.replication.ReplicationOptions;
+import dev.tidelock.replication.StateMachine;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/** What stays the same over a copy's {@linkplain Run runs}. */
+final class Setting {
+    final Surroundings surroundings;
+    final Loop loop;
+    final String self;
+    final String groupId;
+    final Post post;
+    final Path directory;
+    final ReplicationOptions options;
+    final StateMachine machine;
+    final BooleanSupplier hadRecords;
+
+    /** Makes every call of the state machine, and of the records' completions. */
+    final Executor machineStrand;
+
+    /** Opens, changes and closes the files, but for snapshots. */
+    final Executor writer;
+
+    Setting(
+            Surroundings surroundings,
+            Post post,
+            Path directory,
+            ReplicationOptions options,
+            StateMachine machine,
+            BooleanSupplier hadRecords) {
+        this.surroundings = surroundings;
+        this.post = post;
+        this.directory = directory;
+        this.options = options;
+        this.machine = machine;
+        this.hadRecords = hadRecords;
+        loop = surroundings.messenger().loop();
+        self = surroundings.messenger().serverId();
+        groupId = post.groupId;
+        machineStrand = loop.strand();
+        writer = surroundings.workers().get();
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tidelock.replication.host;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.replication.StateMachine;
+import dev.tidelock.replication.raft.Checkpoint;
+import dev.tidelock.replication.raft.Message;
+import dev.tidelock.replication.storage.Entry;
+import dev.tidelock.replication.storage.SnapshotFile;
+import dev.tidelock.replication.storage.SnapshotStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes, restores, fetches and serves a run's snapshots. It writes one at a time, its own or a fetched one. */
+final class Snapshots {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+
+    /** Keeps snapshots a small share of what is written, and gives a copy time to fetch one and catch up. */
+    private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
+
+    private final Run run;
+    private final SnapshotStore store;
+    private final Executor writer;
+    private final SnapshotFetch fetch;
+    private final SnapshotService service;
+
+    /** Differs between copies, so that they do not all write a snapshot at the same moment. */
+    private final double earliness;
+
+    private long bytesSinceLast;
+    private long lastBytes;
+    private boolean taking;
+
+    Snapshots(Run run) {
+        this.run = run;
+        store = run.storage.snapshots();
+        writer = run.setting.surroundings.workers().get();
+        fetch = new SnapshotFetch(run, writer);
+        service = new SnapshotService(run);
+        earliness = run.setting.surroundings.random().nextDouble(0.75, 1);
+    }
+
+    void count(Entry delivered) {
+        bytesSinceLast += delivered.weight();
+    }
+
+    /** Call just after the entry has been handed to the strand. */
+    void takeIfDue(long index) {
+        long dueBytes = Math.max(run.setting.options.snapshotAfterBytes(), LOG_BYTES_PER_SNAPSHOT_BYTE * lastBytes);
+        if (taking || bytesSinceLast < earliness * dueBytes || index < run.raft.baseIndex()) {
+            return;
+        }
+        fetch.abandon();
+        taking = true;
+        bytesSinceLast = 0;
+        Checkpoint checkpoint = run.raft.checkpointAt(index);
+        run.onMachineStrand(() -> {
+            StateMachine.Snapshot state = run.setting.machine.snapshot();
+            run.offLoop(writer, () -> save(checkpoint, state));
+        });
+    }
+
+    private void save(Checkpoint checkpoint, StateMachine.Snapshot state) {
+        try {
+            if (checkpoint.index() > store.index()) {
+                long bytes = store.save(checkpoint.index(), checkpoint.toLabel(), state);
+                run.post(() -> {
+                    lastBytes = bytes;
+                    run.raft.snapshotSaved(checkpoint);
+                });
+            }
+        } catch (IOException e) {
+            // The log still holds everything.
+            LOG.warn("Cannot write a snapshot of {}: {}", run.setting.groupId, e.getMessage());
+        }
+        run.post(() -> taking = false);
+    }
+
+    /** Restores the latest, and gives its index to one listener on the strand and then to one on the loop. */
+    void restore(LongConsumer onStrand, LongConsumer onLoop) {
+        run.onMachineStrand(() -> {
+            try (SnapshotFile file = requireNonNull(store.openLatest());
+                    InputStream state = file.state()) {
+                file.verify();
+                run.setting.machine.restore(state);
+                long index = Checkpoint.ofLabel(file.label()).index();
+                long bytes = file.size();
+                onStrand.accept(index);
+                run.post(() -> {
+                    lastBytes = bytes;
+                    bytesSinceLast = 0;
+                    onLoop.accept(index);
+                });
+            }
+        });
+    }
+
+    void fetch(String leader) {
+        if (!taking) {
+            fetch.pursue(leader);
+        }
+    }
+
+    void receive(String from, Message.Transfer message) {
+        switch (message) {
+            case Message.Fetch request -> service.serve(from, request);
+            case Message.Piece piece -> fetch.receive(piece);
+        }
+    }
+
+    void close() {
+        fetch.abandon();
+        service.close();
+    }
+}

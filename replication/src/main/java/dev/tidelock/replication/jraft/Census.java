@@ -1,0 +1,137 @@
+package dev.tidelock.replication.jraft;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * One pass of the restart gate's questions: whom to ask, and when enough have answered. No I/O.
+ *
+ * <p>The members are those of the most up-to-date log heard of. If they have changed since, a majority of them logged
+ * that, so some answer shows it and the questions move on.
+ */
+final class Census {
+    private final String self;
+    private final List<String> expected;
+    private final boolean forced;
+    private final Map<String, Answer> answers = new HashMap<>();
+
+    /**
+     * @param expected the members that the copy was started with
+     * @param forced whether an operator has declared all others gone
+     */
+    Census(String self, Answer own, List<String> expected, boolean forced) {
+        this.self = self;
+        this.expected = expected;
+        this.forced = forced;
+        answers.put(self, own);
+    }
+
+    void record(String serverId, Answer answer) {
+        answers.put(serverId, answer);
+    }
+
+    SortedSet<String> toAsk() {
+        var servers = new TreeSet<>(expected);
+        if (!forced) {
+            servers.addAll(possibleCandidates());
+        }
+        servers.remove(self);
+        return servers;
+    }
+
+    boolean isOver() {
+        return missing().isEmpty() && !isStranded();
+    }
+
+    /**
+     * Whether records are known to be lost, and no copy that answered can claim to have them. To go on would hide the
+     * loss, or found the group a second time.
+     */
+    boolean isStranded() {
+        return !forced
+                && answers.values().stream().anyMatch(Answer::incomplete)
+                && answers.values().stream()
+                        .allMatch(answer ->
+                                answer.incomplete() || answer.position().equals(Position.EMPTY));
+    }
+
+    /** The servers whose answers are still needed. */
+    List<String> missing() {
+        Answer newest = newest();
+        Members members = newest.members();
+        if (forced) {
+            return silent(expected);
+        }
+        if (newest.position().equals(Position.EMPTY)) {
+            // A new group. Founders that disagree about its members could form two majorities.
+            return expected.stream()
+                    .filter(server -> !answers.containsKey(server)
+                            || !answers.get(server).members().equals(Members.of(expected)))
+                    .toList();
+        }
+        if (members.all().equals(List.of(self))) {
+            // A group of one can grow without telling anyone who is named in this log.
+            return silent(expected);
+        }
+        return admitsNewcomer(members) ? List.of() : silent(possibleCandidates());
+    }
+
+    /**
+     * Everyone who may hold a vote that this copy has forgotten. A server that has left can still win an election
+     * until half of the members have logged its leaving, so until then it is asked too.
+     */
+    private SortedSet<String> possibleCandidates() {
+        Answer newest = newest();
+        List<String> current = newest.members().current();
+        long holders = current.stream()
+                .map(answers::get)
+                .filter(answer -> answer != null && answer.holds(newest))
+                .count();
+        var servers = new TreeSet<>(newest.members().all());
+        if (2 * holders < current.size()) {
+            servers.addAll(newest.change().before().all());
+        }
+        return servers;
+    }
+
+    /**
+     * A copy that replaces a dead one cannot wait for it, and need not. If the present leader and a majority say that
+     * it has not become a member, nothing was ever decided without such a majority, whatever it has forgotten.
+     * Once the change has begun it may have voted, and needs everyone.
+     */
+    private boolean admitsNewcomer(Members members) {
+        List<String> established = members.current();
+        return members.outgoing().isEmpty()
+                && !established.contains(self)
+                && 2 * silent(established).size() < established.size()
+                && answers.values().stream().anyMatch(answer -> answer.leads() && answer.term() == highestTerm());
+    }
+
+    private List<String> silent(Collection<String> servers) {
+        return servers.stream().filter(server -> !answers.containsKey(server)).toList();
+    }
+
+    private Answer newest() {
+        return answers.values().stream()
+                .max(Comparator.comparing(Answer::position))
+                .orElseThrow();
+    }
+
+    long highestTerm() {
+        return answers.values().stream().mapToLong(Answer::term).max().orElseThrow();
+    }
+
+    /** The most up-to-date position of the other copies. */
+    Position floor() {
+        return answers.entrySet().stream()
+                .filter(answer -> !answer.getKey().equals(self))
+                .map(answer -> answer.getValue().position())
+                .max(Comparator.naturalOrder())
+                .orElse(Position.EMPTY);
+    }
+}

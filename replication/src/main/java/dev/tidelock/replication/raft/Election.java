@@ -1,0 +1,178 @@
+package dev.tidelock.replication.raft;
+
+import dev.tidelock.replication.raft.Message.Ballot;
+import dev.tidelock.replication.raft.Message.VoteRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy's votes and campaigns.
+ *
+ * <p>A copy asks for pre-votes as soon as it has no leader. That cannot unseat a healthy one, since a copy that still
+ * has it refuses. Instead of random waits, split votes are avoided by giving way: a copy that has granted a pre-vote
+ * holds back, and of two that asked at once, the one with the greater id drops its own campaign.
+ */
+final class Election {
+    private static final long GIVING_WAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long LAST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long FIRST_CANDIDACY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LAST_CANDIDACY_NANOS = 8 * FIRST_CANDIDACY_NANOS;
+
+    private record Campaign(boolean pre, long nonce, Set<String> grants) {}
+
+    private final Raft raft;
+    private final Host host;
+    private final Map<String, Long> mayGiveWayAgainNanos = new HashMap<>();
+    private @Nullable Campaign campaign;
+    private long dueNanos;
+    private long retryNanos = FIRST_RETRY_NANOS;
+
+    /** It doubles with each term without a leader: a vote takes an fsync, and on a slow disk no fixed wait would do. */
+    private long candidacyNanos = FIRST_CANDIDACY_NANOS;
+
+    /** Until then it waits for the candidate that it voted for, and grants nobody a pre-vote. */
+    private long awaitsWinnerUntilNanos;
+
+    Election(Raft raft) {
+        this.raft = raft;
+        this.host = raft.host;
+    }
+
+    long dueNanos() {
+        return dueNanos;
+    }
+
+    /** Lets the members that are listed before this one campaign first. */
+    void start(int rank) {
+        dueNanos = host.nowNanos() + 3 * rank * GIVING_WAY_NANOS;
+    }
+
+    /** There is a leader, so the next election begins afresh. */
+    void settle() {
+        campaign = null;
+        dueNanos = 0;
+        awaitsWinnerUntilNanos = 0;
+        retryNanos = FIRST_RETRY_NANOS;
+        candidacyNanos = FIRST_CANDIDACY_NANOS;
+        mayGiveWayAgainNanos.clear();
+    }
+
+    /** Drops any campaign, and lets another copy try first. */
+    void standBack() {
+        campaign = null;
+        dueNanos = host.nowNanos() + GIVING_WAY_NANOS;
+    }
+
+    /** Tries again soon, since the other copy may notice the loss a moment later; and less often as time goes by. */
+    void askForPreVotes() {
+        dueNanos = host.nowNanos() + retryNanos + Math.floorMod(host.randomLong(), retryNanos);
+        retryNanos = Math.min(retryNanos + retryNanos / 8, LAST_RETRY_NANOS);
+        // A copy whose disk has stalled could not win, and would only make the others give way.
+        if (!raft.writes.isIdle()) {
+            return;
+        }
+        if (campaign == null || !campaign.pre()) {
+            campaign = new Campaign(true, host.randomLong(), new HashSet<>());
+        }
+        canvass(campaign);
+        count(campaign, raft.self);
+    }
+
+    /** The others' votes are asked for while its own is being saved. */
+    void askForVotes() {
+        raft.enterTerm(raft.term() + 1, raft.self);
+        var begun = new Campaign(false, host.randomLong(), new HashSet<>());
+        campaign = begun;
+        awaitWinner();
+        candidacyNanos = Math.min(2 * candidacyNanos, LAST_CANDIDACY_NANOS);
+        canvass(begun);
+        raft.writes.afterSaved(() -> count(begun, raft.self));
+    }
+
+    private void canvass(Campaign running) {
+        var request = new VoteRequest(raft.term(), running.pre(), raft.log.last(), running.nonce());
+        raft.others().forEach(server -> host.send(server, request));
+    }
+
+    void hear(String from, Ballot ballot) {
+        if (campaign != null && ballot.nonce() == campaign.nonce() && ballot.granted()) {
+            count(campaign, from);
+        }
+    }
+
+    private void count(Campaign running, String voter) {
+        if (campaign == null || campaign.nonce() != running.nonce()) {
+            return;
+        }
+        Set<String> grants = running.grants();
+        grants.add(voter);
+        if (grants.contains(raft.self) && raft.log.members().isQuorum(grants::contains) && raft.mayWin(running.pre())) {
+            if (running.pre()) {
+                askForVotes();
+            } else {
+                raft.lead();
+            }
+        }
+    }
+
+    /** For a candidate that may be in any term, and need not be a member as far as this log knows. */
+    void preVote(String candidate, VoteRequest request) {
+        long now = host.nowNanos();
+        boolean vacant = raft.leader() == null && now >= awaitsWinnerUntilNanos;
+        boolean granted = vacant && request.term() >= raft.term() && isFit(request.term() + 1, request.last());
+        host.send(candidate, new Ballot(Math.max(raft.term(), request.term()), request.nonce(), granted));
+        // Not every time: a candidate that can send but not receive would hold everyone back for good.
+        if (vacant && now >= mayGiveWayAgainNanos.getOrDefault(candidate, 0L)) {
+            mayGiveWayAgainNanos.put(candidate, now + 10 * GIVING_WAY_NANOS);
+            if (!granted) {
+                // The other has lost its leader too, and would now grant what it may have refused before.
+                dueNanos = now;
+            } else if (outranks(candidate, request.last())) {
+                standBack();
+            } else {
+                dueNanos = now + GIVING_WAY_NANOS;
+            }
+        }
+    }
+
+    /** For a candidate in this copy's term. */
+    void vote(String candidate, VoteRequest request) {
+        boolean granted = (raft.votedFor().isEmpty() || raft.votedFor().equals(candidate))
+                && isFit(request.term(), request.last());
+        if (granted) {
+            raft.enterTerm(request.term(), candidate);
+            campaign = null;
+            awaitWinner();
+        } else if (campaign != null && !campaign.pre()) {
+            // The vote is split, and the third copy may be down.
+            awaitsWinnerUntilNanos = 0;
+            dueNanos = host.nowNanos() + (outranks(candidate, request.last()) ? 2 : 1) * GIVING_WAY_NANOS;
+        }
+        var ballot = new Ballot(raft.term(), request.nonce(), granted);
+        raft.writes.afterSaved(() -> host.send(candidate, ballot));
+    }
+
+    private boolean isFit(long term, Position candidate) {
+        return raft.gate.mayElect(term, candidate) && candidate.reaches(raft.log.last());
+    }
+
+    private boolean outranks(String candidate, Position last) {
+        int byLog = last.compareTo(raft.log.last());
+        return byLog > 0 || (byLog == 0 && candidate.compareTo(raft.self) < 0);
+    }
+
+    private void awaitWinner() {
+        awaitsWinnerUntilNanos = host.nowNanos() + candidacyNanos;
+        dueNanos = awaitsWinnerUntilNanos;
+    }
+
+    /** A later term has begun, so nothing that was granted counts. */
+    void dropCampaign() {
+        campaign = null;
+    }
+}

@@ -1,0 +1,187 @@
+package dev.tidelock.replication.raft;
+
+import com.google.common.io.ByteArrayDataInput;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.replication.raft.Message.Absent;
+import dev.tidelock.replication.raft.Message.Append;
+import dev.tidelock.replication.raft.Message.Ballot;
+import dev.tidelock.replication.raft.Message.Fetch;
+import dev.tidelock.replication.raft.Message.Mismatch;
+import dev.tidelock.replication.raft.Message.Offer;
+import dev.tidelock.replication.raft.Message.Piece;
+import dev.tidelock.replication.raft.Message.Question;
+import dev.tidelock.replication.raft.Message.Reply;
+import dev.tidelock.replication.raft.Message.Resign;
+import dev.tidelock.replication.raft.Message.Saved;
+import dev.tidelock.replication.raft.Message.VoteRequest;
+import dev.tidelock.replication.storage.Entry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A message and its group, on the wire: the length of the head, the head with every field, and then the payloads.
+ * Those are copied neither on the way out nor on the way in.
+ */
+public record Envelope(String groupId, Message message) {
+    public ByteString encode() {
+        var out = new Writer();
+        out.head.writeInt(0);
+        out.head.writeUTF(groupId);
+        switch (message) {
+            case Append m ->
+                out.kind('a')
+                        .numbers(m.term(), m.commitIndex())
+                        .position(m.previous())
+                        .entries(m.entries());
+            case Saved m -> out.kind('s').numbers(m.term(), m.index());
+            case Mismatch m ->
+                out.kind('m').numbers(m.term(), m.previousIndex()).position(m.hint());
+            case Offer m -> out.kind('o').numbers(m.term()).position(m.snapshot());
+            case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
+            case VoteRequest m ->
+                out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
+            case Ballot m -> out.kind('b').numbers(m.term(), m.nonce()).flag(m.granted());
+            case Question m -> out.kind('q').numbers(m.nonce());
+            case Reply m -> out.kind('y').numbers(m.nonce()).answer(m.answer());
+            case Absent m -> out.kind('x').text(m.reason());
+            case Fetch m -> out.kind('f').numbers(m.transfer(), m.offset());
+            case Piece m ->
+                out.kind('p')
+                        .numbers(m.transfer(), m.offset(), m.fileBytes())
+                        .payload(m.label())
+                        .payload(m.bytes());
+        }
+        byte[] head = out.head.toByteArray();
+        ByteBuffer.wrap(head).putInt(head.length);
+        out.payloads.addFirst(UnsafeByteOperations.unsafeWrap(head));
+        return ByteString.copyFrom(out.payloads);
+    }
+
+    /** The result shares the array. */
+    public static Envelope decode(byte[] bytes) {
+        var reader = new Reader(bytes);
+        ByteArrayDataInput in = reader.head;
+        String groupId = in.readUTF();
+        Message message = switch (in.readByte()) {
+            case 'a' -> reader.append();
+            case 's' -> new Saved(in.readLong(), in.readLong());
+            case 'm' -> new Mismatch(in.readLong(), in.readLong(), reader.position());
+            case 'o' -> new Offer(in.readLong(), reader.position());
+            case 'r' -> new Resign(in.readLong(), in.readUTF());
+            case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
+            case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean());
+            case 'q' -> new Question(in.readLong());
+            case 'y' -> new Reply(in.readLong(), reader.answer());
+            case 'x' -> new Absent(in.readUTF());
+            case 'f' -> new Fetch(in.readLong(), in.readLong());
+            case 'p' -> new Piece(in.readLong(), in.readLong(), in.readLong(), reader.bytes(), reader.bytes());
+            default -> throw new IllegalArgumentException("a message for " + groupId + " is of no known kind");
+        };
+        return new Envelope(groupId, message);
+    }
+
+    @SuppressWarnings("CanIgnoreReturnValueSuggester")
+    private static final class Writer {
+        final ByteArrayDataOutput head = ByteStreams.newDataOutput(96);
+        final List<ByteString> payloads = new ArrayList<>();
+
+        Writer kind(char kind) {
+            head.writeByte(kind);
+            return this;
+        }
+
+        Writer numbers(long... numbers) {
+            for (long number : numbers) {
+                head.writeLong(number);
+            }
+            return this;
+        }
+
+        Writer flag(boolean flag) {
+            head.writeBoolean(flag);
+            return this;
+        }
+
+        Writer text(String text) {
+            head.writeUTF(text);
+            return this;
+        }
+
+        Writer position(Position position) {
+            return numbers(position.term(), position.index());
+        }
+
+        Writer payload(ByteString payload) {
+            head.writeInt(payload.size());
+            payloads.add(payload);
+            return this;
+        }
+
+        void entries(List<Entry> entries) {
+            head.writeInt(entries.size());
+            for (Entry entry : entries) {
+                numbers(entry.term())
+                        .flag(entry.membership())
+                        .payload(UnsafeByteOperations.unsafeWrap(entry.payload()));
+            }
+        }
+
+        void answer(Answer answer) {
+            numbers(answer.term()).position(answer.position()).flag(answer.leads());
+            answer.members().writeTo(head);
+            position(answer.change().position());
+            answer.change().before().writeTo(head);
+            flag(answer.incomplete());
+        }
+    }
+
+    private static final class Reader {
+        final ByteArrayDataInput head;
+        private final ByteBuffer payloads;
+
+        Reader(byte[] bytes) {
+            head = ByteStreams.newDataInput(bytes);
+            payloads = ByteBuffer.wrap(bytes).position(head.readInt());
+        }
+
+        Position position() {
+            return new Position(head.readLong(), head.readLong());
+        }
+
+        ByteBuffer payload() {
+            ByteBuffer payload = payloads.slice(payloads.position(), head.readInt());
+            payloads.position(payloads.position() + payload.remaining());
+            return payload;
+        }
+
+        ByteString bytes() {
+            return UnsafeByteOperations.unsafeWrap(payload());
+        }
+
+        Append append() {
+            long term = head.readLong();
+            long commitIndex = head.readLong();
+            Position previous = position();
+            List<Entry> entries = new ArrayList<>();
+            for (int left = head.readInt(); left > 0; left--) {
+                entries.add(new Entry(
+                        previous.index() + entries.size() + 1, head.readLong(), head.readBoolean(), payload()));
+            }
+            return new Append(term, previous, entries, commitIndex);
+        }
+
+        Answer answer() {
+            return new Answer(
+                    head.readLong(),
+                    position(),
+                    head.readBoolean(),
+                    Members.readFrom(head),
+                    new Answer.Change(position(), Members.readFrom(head)),
+                    head.readBoolean());
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidelock.replication.raft;
+
+import dev.tidelock.replication.storage.Entry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** All that a {@link Raft} can reach. No method may block, or call it back before returning. */
+public interface Host {
+    long nowNanos();
+
+    long randomLong();
+
+    /** When the failure detector gives a server up, unless more is heard from it. */
+    long suspectedFromNanos(String server);
+
+    void send(String to, Message message);
+
+    /** Writes are made in order, and {@link Raft#saved} is told how many have become durable. */
+    void write(Write write);
+
+    /** Reads saved entries: at least one, unless the disk no longer has the first. */
+    void read(long firstIndex, long lastIndex, long maxBytes, Consumer<List<Entry>> then);
+
+    /** Called at each of the leader's heartbeats until {@link Raft#snapshotSaved} says that it has arrived. */
+    void fetchSnapshot(String leader);
+
+    /** Whether something beside the copies says that the group has held records. */
+    boolean hadRecords();
+
+    /** The reason completes a sentence that begins with the leader's name. */
+    void lostLeader(String leader, String reason);
+
+    void stoppedLeading(String reason);
+
+    /** This leader is close to giving up its majority. The likeliest successor comes first. */
+    void mayBeReplaced(List<String> others);
+}

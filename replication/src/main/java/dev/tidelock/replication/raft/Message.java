@@ -1,0 +1,58 @@
+package dev.tidelock.replication.raft;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.replication.storage.Entry;
+import java.util.List;
+
+/** What the copies of a group tell each other. Any message may be lost, late or repeated. */
+public sealed interface Message {
+    /** A message that counts only in its sender's term. */
+    sealed interface InTerm extends Message {
+        long term();
+    }
+
+    /** The leader's entries after {@code previous}. With none it is a heartbeat, or a probe. */
+    record Append(long term, Position previous, List<Entry> entries, long commitIndex) implements InTerm {}
+
+    /** The follower's disk has the leader's log up to the index. */
+    record Saved(long term, long index) implements InTerm {}
+
+    /** The follower lacks an append's {@code previous}. The logs may agree at {@code hint}, and agree no further. */
+    record Mismatch(long term, long previousIndex, Position hint) implements InTerm {}
+
+    /** The follower needs entries that the leader has only in its snapshot, which ends there. */
+    record Offer(long term, Position snapshot) implements InTerm {}
+
+    /** The leader has stopped leading. If it names a successor, that one has its whole log and campaigns at once. */
+    record Resign(long term, String successor) implements InTerm {}
+
+    /**
+     * Asks for a vote in the term; or, as a pre-vote, whether there would be one in the next.
+     *
+     * @param nonce keeps a ballot for a campaign that its candidate has forgotten from counting
+     */
+    record VoteRequest(long term, boolean pre, Position last, long nonce) implements InTerm {}
+
+    record Ballot(long term, long nonce, boolean granted) implements InTerm {}
+
+    /** From a copy that has just started; see {@link Gate}. */
+    record Question(long nonce) implements Message {}
+
+    record Reply(long nonce, Answer answer) implements Message {}
+
+    /** The sender has no copy that takes part. The reason is for people. */
+    record Absent(String reason) implements Message {}
+
+    /** Part of fetching a snapshot, which is the business of the copies' hosts. */
+    sealed interface Transfer extends Message {}
+
+    /** Asks for a piece of the snapshot file. Offset 0 begins a transfer, of the latest. */
+    record Fetch(long transfer, long offset) implements Transfer {}
+
+    record Piece(long transfer, long offset, long fileBytes, ByteString label, ByteString bytes) implements Transfer {}
+
+    /** Whether a server that cannot take the message in should say {@link Absent}. */
+    default boolean awaitsReply() {
+        return this instanceof Append || this instanceof Offer || this instanceof Question;
+    }
+}

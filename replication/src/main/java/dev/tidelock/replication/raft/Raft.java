@@ -1,0 +1,415 @@
+package dev.tidelock.replication.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tidelock.replication.GroupStatus;
+import dev.tidelock.replication.GroupStatus.Role;
+import dev.tidelock.replication.raft.Message.Absent;
+import dev.tidelock.replication.raft.Message.Append;
+import dev.tidelock.replication.raft.Message.Ballot;
+import dev.tidelock.replication.raft.Message.InTerm;
+import dev.tidelock.replication.raft.Message.Mismatch;
+import dev.tidelock.replication.raft.Message.Offer;
+import dev.tidelock.replication.raft.Message.Question;
+import dev.tidelock.replication.raft.Message.Reply;
+import dev.tidelock.replication.raft.Message.Resign;
+import dev.tidelock.replication.raft.Message.Saved;
+import dev.tidelock.replication.raft.Message.VoteRequest;
+import dev.tidelock.replication.storage.Entry;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy's Raft, from a start to a stop. It has no thread, socket, disk or clock: messages, ticks and news of saved
+ * writes go in, and what comes out goes to its {@link Host}. After each input the host looks at {@link #commitIndex},
+ * {@link #leading} and {@link #dueNanos}.
+ *
+ * <pre>
+ * asking ({@link Gate}) -> following <-> campaigning ({@link Election}) -> leading ({@link Leader}) -> following
+ * </pre>
+ *
+ * Nothing that vouches for the disk, such as a ballot or {@link Saved}, leaves before all earlier writes are durable.
+ */
+public final class Raft {
+    /** The failure detector notices a failed server long before. This is for a copy that is mute on a live one. */
+    static final long LONGEST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** For how many snapshots in a row a leader keeps the log that a follower is still being sent. */
+    private static final int SNAPSHOTS_HELD = 4;
+
+    /**
+     * Whom a copy expects to find.
+     *
+     * @param members the first campaigns first
+     * @param forced whether an operator has declared them the only survivors
+     */
+    public record Plan(List<String> members, boolean forced) {}
+
+    final String self;
+    final Plan plan;
+    final Host host;
+    final Writes writes;
+    final RaftLog log;
+    final Gate gate;
+    private final Election election;
+    private long term;
+    private String votedFor;
+    private boolean incomplete;
+    private @Nullable String leader;
+    private long leaderHeardNanos;
+    private long resignedTerm;
+    private @Nullable Leader leading;
+    private int snapshotsHeld;
+
+    public Raft(String self, Plan plan, Stored stored, Host host) {
+        this.self = self;
+        this.plan = plan;
+        this.host = host;
+        writes = new Writes(host);
+        log = new RaftLog(host, writes, stored, Members.of(plan.members()));
+        gate = new Gate(this);
+        election = new Election(this);
+        // The vote file may have been damaged.
+        term = Math.max(stored.term, log.last().term());
+        votedFor = term == stored.term ? stored.votedFor : "";
+        incomplete = stored.incomplete;
+    }
+
+    public long term() {
+        return term;
+    }
+
+    /** The server that this copy takes for the leader, which may be itself. */
+    public @Nullable String leader() {
+        return leader;
+    }
+
+    public @Nullable Leader leading() {
+        return leading;
+    }
+
+    public Members members() {
+        return log.members();
+    }
+
+    public boolean hasPassedGate() {
+        return gate.isOpen();
+    }
+
+    /** Whether it has caught up on whatever it may have forgotten. */
+    public boolean hasReachedFloor() {
+        return gate.mayElect(term + 1, log.last());
+    }
+
+    public long commitIndex() {
+        return log.commitIndex();
+    }
+
+    /** Entries through this one can be had only as part of the snapshot. */
+    public long baseIndex() {
+        return log.baseIndex();
+    }
+
+    public Checkpoint checkpointAt(long committedIndex) {
+        return log.checkpointAt(committedIndex);
+    }
+
+    /** Committed entries from an index after the base, if that is in memory. */
+    public List<Entry> committed(long firstIndex, long maxBytes) {
+        return log.cached(firstIndex, log.commitIndex(), maxBytes);
+    }
+
+    /** As {@link #committed}, from the disk. The result is empty if the log has changed meanwhile. */
+    public void loadCommitted(long firstIndex, long maxBytes, Consumer<List<Entry>> then) {
+        log.load(firstIndex, log.commitIndex(), maxBytes, then);
+    }
+
+    /** The state machine has been handed the entries through an index, so they need not stay in memory. */
+    public void delivered(long index) {
+        if (leading == null) {
+            log.trim(index, Long.MAX_VALUE);
+        } else {
+            // Its own records stay until they are delivered, so that none waits for a read.
+            log.trim(Math.min(index, leading.sentToAllIndex()), index);
+        }
+    }
+
+    /** When {@link #tick} has something to do. Call it also when the failure detector changes its mind. */
+    public long dueNanos() {
+        if (leading != null) {
+            return leading.dueNanos();
+        }
+        if (leader != null) {
+            return leaderLostNanos(leader);
+        }
+        if (!hasReachedFloor()) {
+            return gate.dueNanos();
+        }
+        return log.members().all().contains(self) ? election.dueNanos() : Long.MAX_VALUE;
+    }
+
+    public void tick() {
+        long now = host.nowNanos();
+        if (leading != null) {
+            leading.tick();
+            return;
+        }
+        if (leader != null && now >= leaderLostNanos(leader)) {
+            loseLeader("was last heard " + TimeUnit.NANOSECONDS.toMillis(now - leaderHeardNanos) + " ms ago");
+        }
+        if (leader == null && now >= dueNanos()) {
+            if (hasReachedFloor()) {
+                election.askForPreVotes();
+            } else {
+                gate.ask();
+            }
+        }
+    }
+
+    /** So many more writes are durable. */
+    public void saved(int count) {
+        writes.saved(count);
+    }
+
+    /** A snapshot is on the disk, whether this copy took it or fetched it. The log before the last one can go. */
+    public void snapshotSaved(Checkpoint snapshot) {
+        checkState(leading == null || log.matches(snapshot.position()), "a leader's log lacks a committed entry");
+        long previousIndex = log.snapshot().index();
+        log.snapshotSaved(snapshot);
+        long sentIndex = leading == null ? Long.MAX_VALUE : leading.sentToAllIndex();
+        if (sentIndex >= previousIndex || ++snapshotsHeld > SNAPSHOTS_HELD) {
+            snapshotsHeld = 0;
+            log.releaseThrough(previousIndex);
+        }
+        if (leader != null && leading == null) {
+            acknowledge(leader, snapshot.index());
+        }
+    }
+
+    /** Tells the followers, if there are any, that this copy is going away. */
+    public void stop(String reason) {
+        if (leading != null) {
+            leading.resign("", reason);
+        }
+    }
+
+    public void receive(String from, Message message) {
+        switch (message) {
+            case Question question -> {
+                var reply = new Reply(question.nonce(), answer());
+                writes.afterSaved(() -> host.send(from, reply));
+            }
+            case Reply reply -> gate.hear(from, reply);
+            case Absent absent -> {
+                gate.hear(from, absent);
+                if (leading != null) {
+                    leading.hear(from, absent);
+                }
+            }
+            case InTerm inTerm when gate.isOpen() -> receiveInTerm(from, inTerm);
+            case InTerm _ -> {
+                if (message.awaitsReply()) {
+                    host.send(from, new Absent("its copy is not taking part yet"));
+                }
+            }
+            case Message.Transfer _ -> throw new IllegalArgumentException("a transfer is the host's business");
+        }
+    }
+
+    private void receiveInTerm(String from, InTerm message) {
+        if (message instanceof VoteRequest request && request.pre()) {
+            if (from.equals(leader) && request.term() >= term) {
+                loseLeader("has resigned");
+            }
+            election.preVote(from, request);
+            return;
+        }
+        if (message.term() > term) {
+            enterTerm(message.term(), "");
+        } else if (message.term() < term) {
+            if (message.awaitsReply()) {
+                // Only its term matters, which ends the sender's.
+                host.send(from, new Ballot(term, 0, false));
+            }
+            return;
+        }
+        switch (message) {
+            case Append append -> append(from, append);
+            case Offer offer -> consider(from, offer);
+            case Resign resign -> succeed(resign);
+            case VoteRequest request -> election.vote(from, request);
+            case Ballot ballot -> election.hear(from, ballot);
+            case Saved _, Mismatch _ -> {
+                if (leading != null) {
+                    leading.hear(from, message);
+                }
+            }
+        }
+    }
+
+    private void append(String from, Append append) {
+        follow(from);
+        Position previous = append.previous();
+        if (!log.matches(previous)) {
+            long hintIndex = Math.max(log.lastPossibleMatch(previous), log.commitIndex());
+            host.send(from, new Mismatch(term, previous.index(), log.positionAt(hintIndex)));
+            return;
+        }
+        long matchIndex = previous.index() + append.entries().size();
+        log.merge(append.entries());
+        log.commitTo(Math.min(append.commitIndex(), matchIndex));
+        acknowledge(from, matchIndex);
+        noteIfComplete();
+    }
+
+    private void consider(String from, Offer offer) {
+        follow(from);
+        if (log.matches(offer.snapshot())) {
+            log.commitTo(offer.snapshot().index());
+            acknowledge(from, offer.snapshot().index());
+        } else {
+            host.fetchSnapshot(from);
+            // It vouches for nothing, and shows that this copy takes part.
+            host.send(from, new Saved(term, 0));
+        }
+    }
+
+    private void acknowledge(String to, long index) {
+        var saved = new Saved(term, index);
+        writes.afterSaved(() -> {
+            if (saved.term() == term) {
+                host.send(to, saved);
+            }
+        });
+    }
+
+    private void follow(String server) {
+        checkState(leading == null, "%s and %s both lead in term %s", self, server, term);
+        if (resignedTerm < term) {
+            leaderHeardNanos = host.nowNanos();
+            if (leader == null) {
+                leader = server;
+                election.settle();
+                gate.stopAsking();
+            }
+        }
+    }
+
+    private void succeed(Resign resign) {
+        resignedTerm = term;
+        loseLeader("has resigned");
+        if (resign.successor().equals(self) && mayWin(true)) {
+            election.askForVotes();
+        } else if (!resign.successor().isEmpty()) {
+            election.standBack();
+        }
+    }
+
+    private long leaderLostNanos(String server) {
+        return Math.min(host.suspectedFromNanos(server), leaderHeardNanos + LONGEST_SILENCE_NANOS);
+    }
+
+    private void loseLeader(String reason) {
+        if (leader != null) {
+            host.lostLeader(leader, reason);
+            leader = null;
+        }
+    }
+
+    /** Saves a vote, or a later term with none. */
+    void enterTerm(long next, String vote) {
+        if (next > term) {
+            stepDown("term " + next + " has begun");
+            leader = null;
+            election.dropCampaign();
+        }
+        term = next;
+        votedFor = vote;
+        writes.issue(new Write.Vote(term, votedFor));
+    }
+
+    /** The gate has opened. */
+    void admit(long spentTerm) {
+        if (spentTerm > term) {
+            enterTerm(spentTerm, "");
+        }
+        if (plan.forced()) {
+            log.forceMembers(Members.of(plan.members()), term);
+        }
+        log.releaseThrough(log.baseIndex());
+        noteIfComplete();
+        election.start(Math.max(0, plan.members().indexOf(self)));
+    }
+
+    /** Whether it may lead in this term, or else in the next. */
+    boolean mayWin(boolean nextTerm) {
+        return gate.mayElect(nextTerm ? term + 1 : term, log.last())
+                && log.members().all().contains(self);
+    }
+
+    void lead() {
+        leader = self;
+        election.settle();
+        gate.stopAsking();
+        noteIfComplete();
+        leading = new Leader(this);
+        leading.begin();
+    }
+
+    void stepDown(String reason) {
+        if (leading != null) {
+            leading.end();
+            leading = null;
+            leader = null;
+            election.standBack();
+            host.stoppedLeading(reason);
+        }
+    }
+
+    private void noteIfComplete() {
+        if (incomplete && hasReachedFloor()) {
+            incomplete = false;
+            writes.issue(new Write.Complete());
+        }
+    }
+
+    String votedFor() {
+        return votedFor;
+    }
+
+    List<String> others() {
+        return log.members().all().stream().filter(id -> !id.equals(self)).toList();
+    }
+
+    Answer answer() {
+        boolean lacksRecords = incomplete || (log.last().equals(Position.EMPTY) && host.hadRecords());
+        return new Answer(term, log.last(), leading != null, log.members(), log.lastChange(), lacksRecords);
+    }
+
+    /** {@code serving} says whether the state machine has been told that it leads. */
+    public GroupStatus status(boolean serving, long appliedIndex, long logBytes) {
+        List<String> members = log.members().all();
+        Role role = Role.FOLLOWER;
+        String waitingFor = null;
+        List<GroupStatus.Copy> copies = List.of();
+        if (!gate.isOpen()) {
+            role = gate.isStranded() ? Role.STRANDED : Role.ASKING;
+            waitingFor = gate.waitingFor();
+        } else if (leading != null && serving) {
+            role = Role.LEADER;
+            copies = leading.copies();
+        } else if (leading != null) {
+            waitingFor = "a majority to confirm this copy as leader";
+        } else if (!hasReachedFloor()) {
+            role = Role.CATCHING_UP;
+            waitingFor = (leader == null ? "a leader" : leader) + " to send the log up to record "
+                    + gate.floor().index();
+        } else if (leader == null) {
+            waitingFor = "a leader, which takes a majority of " + String.join(", ", members);
+        }
+        String known = leading != null && !serving ? null : leader;
+        return new GroupStatus(role, term, known, members, appliedIndex, logBytes, copies, waitingFor);
+    }
+}

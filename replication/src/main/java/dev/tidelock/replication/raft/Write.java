@@ -1,0 +1,22 @@
+package dev.tidelock.replication.raft;
+
+import dev.tidelock.replication.storage.Entry;
+import java.util.List;
+
+/** A change to a copy's disk. */
+public sealed interface Write {
+    /** {@code votedFor} is empty if there is no vote in the term. */
+    record Vote(long term, String votedFor) implements Write {}
+
+    /** Consecutive entries, which replace whatever the log has from the first one on. */
+    record Entries(List<Entry> entries) implements Write {}
+
+    /** Drops the whole log, since a fetched snapshot replaces it. */
+    record Restart(long nextIndex) implements Write {}
+
+    /** A saved snapshot covers the entries before this one, and they will not be read again. */
+    record Release(long firstIndex) implements Write {}
+
+    /** The copy has got back what damage cost it. */
+    record Complete() implements Write {}
+}
