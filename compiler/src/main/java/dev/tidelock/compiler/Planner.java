@@ -2,7 +2,9 @@ package dev.tidelock.compiler;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Cuts a connector into regions and fragments and places them on shards. The same input gives the same plan. */
 public final class Planner {
@@ -10,6 +12,15 @@ public final class Planner {
     static final int NOWHERE = -1;
 
     private Planner() {}
+
+    /** By node, the rule that ties it to a site or keeps it apart from others. */
+    public static Map<Integer, PlacementRule> pinningRules(Connector connector, List<PlacementRule> rules) {
+        Map<Integer, PlacementRule> first = new HashMap<>();
+        rules.forEach(
+                rule -> RuleCheck.matches(rule.nodes(), connector).forEach(node -> first.putIfAbsent(node, rule)));
+        first.values().removeIf(rule -> rule.site() == null && !rule.spread());
+        return first;
+    }
 
     /**
      * Plans one deployment. The connector and the rules may come from the network: both are validated here.

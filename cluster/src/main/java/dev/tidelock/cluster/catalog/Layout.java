@@ -1,8 +1,13 @@
 package dev.tidelock.cluster.catalog;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.model.Operation;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one deployment of a connector runs: enough to route clients and to report, and small enough for every server.
@@ -10,6 +15,7 @@ import java.util.Map;
  * @param id the deployment's number: the version of the catalog that recorded it
  * @param digest of the connector and its placement rules
  * @param ports by name, in the connector's order
+ * @param keptAt the server to which an operator has moved the connector; the balancer leaves it there
  */
 public record Layout(
         long id,
@@ -18,13 +24,48 @@ public record Layout(
         List<PartPlace> parts,
         Map<String, PortPlace> ports,
         List<FragmentPlace> fragments,
-        List<BufferPlace> buffers) {
+        List<BufferPlace> buffers,
+        @Nullable String keptAt) {
 
     /** As {@code check} counts. */
     public record Size(int channels, int regions, int fragments) {}
 
-    /** {@code neighbours} are the shards with which the part shares a cut wire or a buffer. */
-    public record PartPlace(int shard, long load, List<Integer> neighbours) {}
+    /**
+     * A part, on the shard that runs it now.
+     *
+     * @param neighbours the shards with which it shares a cut wire or a buffer
+     * @param ties null if release 0.1 deployed it
+     * @param travels null until it first moves
+     */
+    public record PartPlace(
+            int shard,
+            long load,
+            List<Integer> neighbours,
+            @Nullable Ties ties,
+            @Nullable Travels travels) {
+        /** The shard on which it was deployed. That stays its name in its plan, and among the other parts. */
+        public int origin() {
+            return travels == null ? shard : travels.origin();
+        }
+
+        public int moves() {
+            return travels == null ? 0 : travels.moves();
+        }
+    }
+
+    /**
+     * What the placement rules ask of a part.
+     *
+     * @param site whether it must stay at its site
+     * @param spread whether it must keep off the machines of the other parts that are spread
+     * @param loose whether it has a region that no rule touches
+     */
+    public record Ties(boolean site, boolean spread, boolean loose) {
+        static final Ties UNKNOWN = new Ties(true, true, true);
+    }
+
+    /** Where a part was deployed, and how often it has moved since. */
+    public record Travels(int origin, int moves) {}
 
     /** A fragment. */
     public record Place(int shard, int region) {}
@@ -49,11 +90,54 @@ public record Layout(
         return parts.stream().map(PartPlace::shard).toList();
     }
 
+    public @Nullable PartPlace part(int shard) {
+        return parts.stream().filter(part -> part.shard() == shard).findAny().orElse(null);
+    }
+
+    public Layout withKeptAt(@Nullable String server) {
+        return new Layout(id, digest, size, parts, ports, fragments, buffers, server);
+    }
+
+    /** This layout after the part on shard {@code from} has moved. */
+    public Layout moved(int from, int to) {
+        IntUnaryOperator shard = old -> old == from ? to : old;
+        UnaryOperator<Place> place = old -> new Place(shard.applyAsInt(old.shard()), old.region());
+        return new Layout(
+                id,
+                digest,
+                size,
+                parts.stream()
+                        .map(part -> new PartPlace(
+                                shard.applyAsInt(part.shard()),
+                                part.load(),
+                                part.neighbours().stream()
+                                        .map(shard::applyAsInt)
+                                        .toList(),
+                                part.ties(),
+                                part.shard() == from ? new Travels(part.origin(), part.moves() + 1) : part.travels()))
+                        .toList(),
+                new LinkedHashMap<>(Maps.transformValues(
+                        ports, port -> new PortPlace(port.operation(), place.apply(port.place())))),
+                fragments.stream()
+                        .map(alike ->
+                                new FragmentPlace(shard.applyAsInt(alike.shard()), alike.nodes(), alike.regions()))
+                        .toList(),
+                buffers.stream()
+                        .map(buffer -> new BufferPlace(
+                                buffer.name(),
+                                buffer.capacity(),
+                                place.apply(buffer.writer()),
+                                place.apply(buffer.reader()),
+                                buffer.tokensOnly()))
+                        .toList(),
+                keptAt);
+    }
+
     /** All that must be remembered of a layout that no longer runs. */
     Layout retired() {
         List<PartPlace> idle = parts.stream()
-                .map(part -> new PartPlace(part.shard(), 0, List.of()))
+                .map(part -> new PartPlace(part.shard(), 0, List.of(), null, null))
                 .toList();
-        return new Layout(id, digest, size, idle, Map.of(), List.of(), List.of());
+        return new Layout(id, digest, size, idle, Map.of(), List.of(), List.of(), null);
     }
 }

@@ -142,7 +142,7 @@ final class Deployer {
         slots.makeUsed(plan, edit);
         Definition definition = new Definition(request.connector(), request.placement(), plan);
         edit.put(edit.version(), definition);
-        return new Placed(definition, Layouts.of(edit.version(), digest, request.connector(), plan));
+        return new Placed(definition, Layouts.of(edit.version(), digest, definition));
     }
 
     /** If a shard does not answer, the difference can still be shown, but the change is not begun. */

@@ -3,8 +3,10 @@ package dev.tidelock.cluster.control;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Planner;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Cut;
@@ -14,12 +16,15 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Boils a plan down to what every server keeps of it. */
 final class Layouts {
@@ -38,16 +43,22 @@ final class Layouts {
 
     private Layouts() {}
 
-    static Layout of(long id, String digest, Connector connector, Plan plan) {
+    static Layout of(long id, String digest, Definition definition) {
+        Connector connector = definition.connector();
+        Plan plan = definition.plan();
+        Map<Integer, Layout.Ties> ties = ties(definition);
         Map<EndName, Layout.Place> ends = ends(plan);
         return new Layout(
                 id,
                 digest,
                 new Layout.Size(connector.plainChannelCount(), plan.regions(), plan.fragments()),
-                plan.parts().stream().map(Layouts::part).toList(),
+                plan.parts().stream()
+                        .map(part -> part(part, ties.get(part.shard())))
+                        .toList(),
                 ports(connector, ends),
                 fragments(connector, plan),
-                buffers(plan, ends));
+                buffers(plan, ends),
+                null);
     }
 
     static Map<EndName, Layout.Place> ends(Plan plan) {
@@ -58,7 +69,33 @@ final class Layouts {
         return ends;
     }
 
-    private static Layout.PartPlace part(Part part) {
+    /** By shard. */
+    static Map<Integer, Layout.Ties> ties(Definition definition) {
+        List<Plan.Place> nodes = definition.plan().nodes();
+        Set<Integer> atSite = new HashSet<>();
+        Set<Integer> spread = new HashSet<>();
+        Set<Integer> looseRegions =
+                nodes.stream().map(Plan.Place::region).collect(Collectors.toCollection(HashSet::new));
+        Planner.pinningRules(definition.connector(), definition.placement()).forEach((node, rule) -> {
+            Plan.Place place = nodes.get(node);
+            looseRegions.remove(place.region());
+            if (rule.site() != null) {
+                atSite.add(place.shard());
+            }
+            if (rule.spread()) {
+                spread.add(place.shard());
+            }
+        });
+        return definition.plan().parts().stream()
+                .collect(Collectors.toMap(
+                        Part::shard,
+                        part -> new Layout.Ties(
+                                atSite.contains(part.shard()),
+                                spread.contains(part.shard()),
+                                part.fragments().stream().map(Fragment::region).anyMatch(looseRegions::contains))));
+    }
+
+    private static Layout.PartPlace part(Part part, Layout.@Nullable Ties ties) {
         Stream<Integer> acrossCuts = part.fragments().stream()
                 .flatMap(fragment -> fragment.cuts().stream())
                 .map(Cut::neighbour);
@@ -68,7 +105,7 @@ final class Layouts {
                 .filter(shard -> shard != part.shard())
                 .distinct()
                 .toList();
-        return new Layout.PartPlace(part.shard(), Plan.load(part), neighbours);
+        return new Layout.PartPlace(part.shard(), Plan.load(part), neighbours, ties, null);
     }
 
     private static Map<String, Layout.PortPlace> ports(Connector connector, Map<EndName, Layout.Place> ends) {

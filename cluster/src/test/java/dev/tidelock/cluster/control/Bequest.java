@@ -46,7 +46,7 @@ final class Bequest {
                 }
             }
         }
-        inheritance = new Inheritance(holdings, Layouts.of(1, "", before.connector(), before.plan()), before, after);
+        inheritance = new Inheritance(holdings, Layouts.of(1, "", before), before, after);
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);
