@@ -147,6 +147,8 @@ final class LivePart {
             forEachClient(ClientLane::stop);
         }
         ends.forEach(LiveEnd::changed);
+        // A fragment with no ends of its own may have been offered a step while it was frozen.
+        regions.values().forEach(Region::schedule);
     }
 
     void remove() {

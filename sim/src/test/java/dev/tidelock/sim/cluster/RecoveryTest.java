@@ -10,6 +10,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Stories in which a seeded or measured run once found a fault. */
 class RecoveryTest {
     @Test
+    void aDeciderWithNoEndsOfItsOwnFiresWhenItIsThawedLast() {
+        Lockstep merger = new Lockstep("(a, b, out) { sync(a, m) sync(b, m) sync(m, out) }", "a=0 b=1 m=2 out=3");
+        merger.host(2).engine.admin().freeze(1, true, () -> {});
+        merger.open("out").take();
+        Service writer = merger.open("a");
+        writer.put(Service.item(1));
+        merger.run(500);
+        assertThat(writer.completions()).isZero();
+
+        merger.host(2).engine.admin().freeze(1, false, () -> {});
+
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
     void aDeposedWritingHalfIgnoresCreditForItsSuccessorsItems() {
         Lockstep cluster = new Lockstep("(in, out) { fifo<2>(in, out) }", "in=0 out=1");
         Lockstep.Host deposed = cluster.host(0);
