@@ -1,30 +1,30 @@
 /*
- * Early votes at one port, as the engine's Pledges, Recall and EarlyVotes run them.
+ * Early votes at one port, as the engine's Pledges, PledgeRecovery and EarlyVotes run them.
  *
- * Each round has one step, for an operation of the decider's choosing, and the port is held by one round at a time:
- * rounds.pml covers runs, pipelines and relays. The voter's leaders all run on after they are deposed, but only the
+ * Each round has one step, for an operation of the coordinator's choosing, and the port is held by one round at a time:
+ * rounds.pml covers runs, pipelines and relays. The participant's leaders all run on after they are deposed, but only the
  * last can save. A message that was sent may arrive any number of times, in any order, at any leader, or never.
  *
  * -DWITHOUT=NAME takes out one of the rules below, and the check must then fail.
  */
 #define NOTHING             0
 #define SAVED_PLEDGE        1  /* a vote is early only under a pledge that is saved */
-#define PLEDGED_TERM        2  /* and is to the term of the round's decider */
+#define PLEDGED_TERM        2  /* and is to the term of the round's coordinator */
 #define SAVED_REFUSALS      3  /* and only if the port's own changes are saved */
-#define FENCE               4  /* after a recall, the decider ignores the early votes of earlier leaders */
+#define FENCE               4  /* after a recovery, the coordinator ignores the early votes of earlier leaders */
 #define DROPPED_VOTES       5  /* and gives up the rounds that have counted one */
-#define SAVED_COPIES        6  /* it answers a recall once its commits are saved */
-#define OWN_ANSWER          7  /* a leader accepts only the answer to its own recall */
+#define SAVED_COPIES        6  /* it answers a recovery once its commits are saved */
+#define OWN_ANSWER          7  /* a leader accepts only the answer to its own recovery */
 #define IDLE_PORT           8  /* until then the port refuses and prepares nothing */
 #define NO_ACKNOWLEDGEMENT  9  /* and the leader acknowledges no commit that it lacks */
-#define RESOLVED_FIRST     10  /* it recalls once the share in its log is resolved */
+#define RESOLVED_FIRST     10  /* it asks for copies once the share in its log is resolved */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
 #endif
 #define has(rule) (WITHOUT != rule)
 
-/* spec/check sets ROUNDS, OPERATIONS and FAULTS. Rounds are numbered from 1, and so are the decider's terms. */
+/* spec/check sets ROUNDS, OPERATIONS and FAULTS. Rounds are numbered from 1, and so are the coordinator's terms. */
 #define LEADERS (FAULTS + 1)
 #define NONE 0
 #define REFUSED 255
@@ -40,19 +40,19 @@ typedef Port {
 Port memory[LEADERS];
 Port saved;
 byte current;
-bit recalling[LEADERS];
+bit recovering[LEADERS];
 bit unsavedPledge[LEADERS];
 bit unsavedRefusal[LEADERS];
 
-/* A round at its decider. DECIDED is a commit that is only in the leader's memory. */
+/* A round at its coordinator. DECIDED is a commit that is only in the leader's memory. */
 mtype:Phase = { OPEN, ABORTED, DECIDED, KEPT, SETTLED };
 mtype:Phase phase[ROUNDS + 1];
 byte opened;
 byte termOf[ROUNDS + 1];
 byte operationOf[ROUNDS + 1];
 bit voted[ROUNDS + 1];
-byte earlyVoter[ROUNDS + 1]; /* the leader whose early vote it counts, plus 1 */
-byte deciderTerm = 1;
+byte earlyParticipant[ROUNDS + 1]; /* the leader whose early vote it counts, plus 1 */
+byte coordinatorTerm = 1;
 byte fence;
 #define isCommitted(round) (phase[round] == KEPT || phase[round] == SETTLED)
 
@@ -60,8 +60,8 @@ byte fence;
 bit voteMessage[ROUNDS + 1];
 byte earlyVoteMessages[ROUNDS + 1];
 bit acknowledgementMessage[ROUNDS + 1];
-bit recallMessage[LEADERS];
-byte recallMark[LEADERS];
+bit recoveryMessage[LEADERS];
+byte recoveryMark[LEADERS];
 bit copiesMessage[LEADERS];
 byte copies[LEADERS];
 
@@ -112,18 +112,18 @@ end:
     od
 }
 
-/* The decider hears one of the voter's leaders. A recall is fenced, and answered, in one move. */
+/* The coordinator hears one of the participant's leaders. A recovery is fenced, and answered, in one move. */
 proctype Hearing(byte leader) {
 end:
     do
     :: d_step {
-        recallMessage[leader] && !copiesMessage[leader] && (hasSavedAll || !has(SAVED_COPIES)) ->
+        recoveryMessage[leader] && !copiesMessage[leader] && (hasSavedAll || !has(SAVED_COPIES)) ->
         fence = (leader > fence -> leader : fence);
         for (i : 1 .. ROUNDS) {
             if
-            :: phase[i] == OPEN && earlyVoter[i] != NONE && earlyVoter[i] <= fence && has(DROPPED_VOTES) ->
+            :: phase[i] == OPEN && earlyParticipant[i] != NONE && earlyParticipant[i] <= fence && has(DROPPED_VOTES) ->
                 phase[i] = ABORTED
-            :: (phase[i] == KEPT || phase[i] == DECIDED) && earlyVoter[i] != NONE && i > recallMark[leader] ->
+            :: (phase[i] == KEPT || phase[i] == DECIDED) && earlyParticipant[i] != NONE && i > recoveryMark[leader] ->
                 copies[leader] = copies[leader] | (1 << i)
             :: else
             fi
@@ -134,14 +134,14 @@ end:
 }
 
 #define port memory[leader]
-#define isServing (leader <= current && (!recalling[leader] || !has(IDLE_PORT)))
+#define isServing (leader <= current && (!recovering[leader] || !has(IDLE_PORT)))
 #define isPledgedFor(round) (port.pledge == termOf[round] || (port.pledge != NONE && !has(PLEDGED_TERM)))
-#define mayVoteEarly(round) (isPledgedFor(round) && !recalling[leader] && \
+#define mayVoteEarly(round) (isPledgedFor(round) && !recovering[leader] && \
     (!unsavedPledge[leader] || !has(SAVED_PLEDGE)) && (!unsavedRefusal[leader] || !has(SAVED_REFUSALS)))
 #define isSaved (leader == current && saved.position == port.position && saved.held == port.held && \
     saved.mark == port.mark && saved.pledge == port.pledge && !unsavedPledge[leader])
 
-/* One leader of the voter, and one round. */
+/* One leader of the participant, and one round. */
 proctype Voting(byte leader, round) {
 end:
     do
@@ -157,13 +157,13 @@ end:
         phase[round] == OPEN && !voted[round] && ((earlyVoteMessages[round] >> leader) & 1) &&
         (leader >= fence || !has(FENCE)) ->
         voted[round] = 1;
-        earlyVoter[round] = leader + 1
+        earlyParticipant[round] = leader + 1
     }
     :: d_step { port.held == round && isCommitted(round) -> port.held = NONE; settle(port, round) }
     :: d_step { port.held == round && phase[round] == ABORTED -> port.held = NONE }
     :: d_step {
         phase[round] == KEPT && !acknowledgementMessage[round] && port.held != round && isSaved &&
-        (!recalling[leader] || !has(NO_ACKNOWLEDGEMENT)) ->
+        (!recovering[leader] || !has(NO_ACKNOWLEDGEMENT)) ->
         acknowledgementMessage[round] = 1
     }
     od
@@ -179,21 +179,21 @@ inline applyCopies(answer) {
         fi
     }
     port.pledge = NONE;
-    recalling[leader] = 0
+    recovering[leader] = 0
 }
 
-/* A leader may pledge, and end a pledge, at any time. It starts pledges afresh at most once for each decider's term. */
+/* A leader may pledge, and end a pledge, at any time. It starts pledges afresh at most once for each coordinator's term. */
 proctype Leader(byte leader) {
     byte lastPledge;
 end:
     do
     :: d_step {
-        leader <= current && !recalling[leader] && lastPledge < deciderTerm ->
-        lastPledge = deciderTerm;
-        port.pledge = deciderTerm;
+        leader <= current && !recovering[leader] && lastPledge < coordinatorTerm ->
+        lastPledge = coordinatorTerm;
+        port.pledge = coordinatorTerm;
         unsavedPledge[leader] = 1
     }
-    :: d_step { leader == current && !recalling[leader] && port.pledge != NONE -> port.pledge = NONE }
+    :: d_step { leader == current && !recovering[leader] && port.pledge != NONE -> port.pledge = NONE }
     :: d_step {
         isServing && port.held == NONE && port.position < OPERATIONS ->
         settle(port, REFUSED);
@@ -207,19 +207,19 @@ end:
         checkOutcomes()
     }
     :: d_step {
-        recalling[leader] && !recallMessage[leader] && (port.held == NONE || !has(RESOLVED_FIRST)) ->
-        recallMessage[leader] = 1;
-        recallMark[leader] = port.mark
+        recovering[leader] && !recoveryMessage[leader] && (port.held == NONE || !has(RESOLVED_FIRST)) ->
+        recoveryMessage[leader] = 1;
+        recoveryMark[leader] = port.mark
     }
-    :: d_step { recalling[leader] && copiesMessage[leader] -> applyCopies(leader) }
-    :: d_step { recalling[leader] && leader > 0 && copiesMessage[leader - 1] && !has(OWN_ANSWER) -> applyCopies(leader - 1) }
+    :: d_step { recovering[leader] && copiesMessage[leader] -> applyCopies(leader) }
+    :: d_step { recovering[leader] && leader > 0 && copiesMessage[leader - 1] && !has(OWN_ANSWER) -> applyCopies(leader - 1) }
     od
 }
 
 inline openRound(operation) {
     opened++;
     phase[opened] = OPEN;
-    termOf[opened] = deciderTerm;
+    termOf[opened] = coordinatorTerm;
     operationOf[opened] = operation
 }
 
@@ -243,13 +243,13 @@ init {
         faultsLeft > 0 ->
         faultsLeft--;
         current++;
-        recalling[current] = (saved.pledge != NONE);
+        recovering[current] = (saved.pledge != NONE);
         copyPort(memory[current], saved)
     }
     :: d_step {
         faultsLeft > 0 ->
         faultsLeft--;
-        deciderTerm++;
+        coordinatorTerm++;
         fence = 0;
         for (i : 1 .. ROUNDS) {
             phase[i] = (phase[i] == OPEN || phase[i] == DECIDED -> ABORTED : phase[i])
@@ -262,7 +262,7 @@ init {
     od;
     skip;
     d_step {
-        assert(!recalling[current] && saved.held == NONE);
+        assert(!recovering[current] && saved.held == NONE);
         for (i : 1 .. ROUNDS) {
             assert(phase[i] == ABORTED || (phase[i] == SETTLED && saved.outcome[operationOf[i]] == i))
         }

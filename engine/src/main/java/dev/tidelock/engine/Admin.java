@@ -28,7 +28,7 @@ public interface Admin {
     void freeze(long deployment, boolean frozen, Runnable saved);
 
     /** Says how much each end of a part holds, or nothing if the deployment is not here. */
-    void count(long deployment, Consumer<List<Holding>> saved);
+    void count(long deployment, Consumer<List<Stock>> saved);
 
     Space space(long deployment);
 

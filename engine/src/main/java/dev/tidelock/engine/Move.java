@@ -3,7 +3,7 @@ package dev.tidelock.engine;
 import dev.tidelock.model.End;
 
 /**
- * Sends a {@link Holding}, or a run of a buffer's items, to an end of the next deployment.
+ * Sends a {@link Stock}, or a run of a buffer's items, to an end of the next deployment.
  *
  * @param end numbered through the new part's fragments in order, or {@link #NO_END}
  * @param skip so many of the buffer's oldest items go elsewhere
@@ -11,12 +11,12 @@ import dev.tidelock.model.End;
  * @param total in the first move to a buffer, the items of all the moves to it; in later ones, {@link #LATER}
  */
 public record Move(End.Kind kind, String name, int end, long skip, long count, long total) {
-    /** For a port that the new deployment lacks. Its holding is kept, and a later deployment can have it. */
+    /** For a port that the new deployment lacks. Its stock is kept, and a later deployment can have it. */
     public static final int NO_END = -1;
 
     public static final long LATER = -1;
 
-    public static Move whole(Holding holding, int end) {
-        return new Move(holding.kind(), holding.name(), end, 0, holding.items(), holding.items());
+    public static Move whole(Stock stock, int end) {
+        return new Move(stock.kind(), stock.name(), end, 0, stock.items(), stock.items());
     }
 }

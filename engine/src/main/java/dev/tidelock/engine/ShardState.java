@@ -1,21 +1,11 @@
 package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.engine.store.Store;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
 public interface ShardState {
-    static ShardState empty(int shard) {
-        return new Replica(new Store(shard));
-    }
-
-    static ShardState restore(InputStream snapshot) throws IOException {
-        return new Replica(Store.readFrom(snapshot));
-    }
-
     /** Applies a committed {@link Turn#record}. The leader's copy applies them too. */
     void apply(ByteString record);
 

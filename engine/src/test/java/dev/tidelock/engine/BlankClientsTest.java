@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Operation;
@@ -19,7 +20,7 @@ class BlankClientsTest {
     private static final Duration MOMENT = Duration.ofMillis(50);
     private static final Duration LONG = Duration.ofSeconds(2);
 
-    private final ShardState state = ShardState.empty(1);
+    private final ShardState state = CommittedState.empty(1);
     private final List<Value> taken = new ArrayList<>();
     private long term = 1;
     private long nowNanos;

@@ -107,9 +107,9 @@ final class Deployer {
                 return new Undeploy.Reply(name, 0);
             }
             Deployment running = writer.committed().requireDeployed(name);
-            List<Inheritance.Held> holdings = rollouts.glance(name, running.layout());
+            List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
             if (!request.force()) {
-                Rollout.requireDelivered(name, holdings, running.layout());
+                Rollout.requireDelivered(name, stocks, running.layout());
             }
             writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
             long dropped = rollouts.finish(name);

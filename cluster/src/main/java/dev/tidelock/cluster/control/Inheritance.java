@@ -10,9 +10,9 @@ import dev.tidelock.compiler.Succession;
 import dev.tidelock.compiler.Succession.Holder;
 import dev.tidelock.compiler.Succession.Match;
 import dev.tidelock.compiler.Succession.Slot;
-import dev.tidelock.engine.Holding;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Space;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
@@ -37,8 +37,8 @@ final class Inheritance {
     /** Any shard is trusted to have room for so much. */
     private static final long BYTES_WITHOUT_ASKING = 16L << 20;
 
-    /** A holding, and the shard that has it. */
-    record Held(int shard, Holding holding) {}
+    /** A stock, and the shard that has it. */
+    record Found(int shard, Stock stock) {}
 
     /** What one old shard sends to one new part at a stretch. */
     record Consignment(int source, List<Move> moves) {}
@@ -46,33 +46,33 @@ final class Inheritance {
     private record Target(int shard, int end) {}
 
     /** Of a buffer's items, those that go to the same new buffer. */
-    private record Slice(Held from, long skip, long count) {}
+    private record Slice(Found from, long skip, long count) {}
 
-    /** A buffer that is filled from several shards takes one turn for each, to keep its order. */
-    private record Turn(int number, int source) {}
+    /** A buffer that is filled from several shards takes one leg for each, to keep its order. */
+    private record Leg(int number, int source) {}
 
-    private final Map<Layouts.EndName, Held> unassigned = new LinkedHashMap<>();
+    private final Map<Layouts.EndName, Found> unassigned = new LinkedHashMap<>();
     private final Map<Layouts.EndName, Target> targets = new HashMap<>();
     private final Map<String, List<Slice>> slices = new LinkedHashMap<>();
-    private final Map<Integer, SortedMap<Turn, List<Move>>> moves = new HashMap<>();
+    private final Map<Integer, SortedMap<Leg, List<Move>>> moves = new HashMap<>();
     /** By new shard and old, as if no value were shared. */
     private final Table<Integer, Integer, Long> bytes = TreeBasedTable.create();
 
     private final List<String> losses = new ArrayList<>();
     private final List<String> destinations = new ArrayList<>();
 
-    /** @param before null if only the ports' holdings are to be kept, or if it is no longer known */
-    Inheritance(List<Held> holdings, Layout layout, @Nullable Definition before, Definition after) {
-        holdings.forEach(held -> unassigned.put(name(held.holding()), held));
+    /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
+    Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
+        stocks.forEach(found -> unassigned.put(name(found.stock()), found));
         after.plan().parts().forEach(this::addTargets);
         if (before != null) {
             bequeath(new Succession(before.connector(), before.plan(), after.connector(), after.plan()));
         }
-        List<Held> left = List.copyOf(unassigned.values());
+        List<Found> left = List.copyOf(unassigned.values());
         undelivered(left, layout)
-                .forEach(holding -> losses.add(holds(holding) + ", and the running connector's definition is lost"));
+                .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost"));
         bequeathPorts(
-                left.stream().filter(held -> held.holding().kind().port()).toList(),
+                left.stream().filter(found -> found.stock().kind().port()).toList(),
                 layout,
                 after.plan().parts().getFirst().shard());
     }
@@ -80,7 +80,7 @@ final class Inheritance {
     /** In the order in which they must arrive. */
     List<Consignment> consignments(int shard) {
         return moves.getOrDefault(shard, new TreeMap<>()).entrySet().stream()
-                .map(turn -> new Consignment(turn.getKey().source(), turn.getValue()))
+                .map(leg -> new Consignment(leg.getKey().source(), leg.getValue()))
                 .toList();
     }
 
@@ -119,19 +119,19 @@ final class Inheritance {
     }
 
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
-    static List<Holding> undelivered(List<Held> holdings, Layout layout) {
+    static List<Stock> undelivered(List<Found> stocks, Layout layout) {
         Set<String> tokens = layout.buffers().stream()
                 .filter(Layout.BufferPlace::tokensOnly)
                 .map(Layout.BufferPlace::name)
                 .collect(Collectors.toSet());
-        return holdings.stream()
-                .map(Held::holding)
-                .filter(holding -> !holding.kind().port() && holding.items() > 0 && !tokens.contains(holding.name()))
+        return stocks.stream()
+                .map(Found::stock)
+                .filter(stock -> !stock.kind().port() && stock.items() > 0 && !tokens.contains(stock.name()))
                 .toList();
     }
 
-    static String holds(Holding holding) {
-        return label(holding.kind(), holding.name()) + " holds " + items(holding.items());
+    static String holds(Stock stock) {
+        return label(stock.kind(), stock.name()) + " holds " + items(stock.items());
     }
 
     private void addTargets(Part part) {
@@ -157,9 +157,9 @@ final class Inheritance {
                 explain(match);
             }
             if (heir != null && fits(match) && !broken.contains(match.circuit())) {
-                hand(held(match.before()), heir);
+                hand(found(match.before()), heir);
             }
-            held(match.before()).forEach(held -> unassigned.remove(name(held.holding())));
+            found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
         slices.forEach(this::fill);
     }
@@ -183,10 +183,10 @@ final class Inheritance {
     }
 
     /** Packs the items towards the reader, as the buffers' own moves would. */
-    private void hand(List<Held> sources, Holder heir) {
+    private void hand(List<Found> sources, Holder heir) {
         if (heir.kind() == End.Kind.CELL) {
             Target target = target(End.Kind.CELL, heir.slots().getFirst().name());
-            sources.forEach(held -> send(target.shard(), 0, held, Move.whole(held.holding(), target.end())));
+            sources.forEach(found -> send(target.shard(), 0, found, Move.whole(found.stock(), target.end())));
             return;
         }
         int source = 0;
@@ -194,14 +194,14 @@ final class Inheritance {
         for (Slot slot : heir.slots()) {
             List<Slice> filling = slices.computeIfAbsent(slot.name(), _ -> new ArrayList<>(0));
             for (long room = slot.capacity(); room > 0 && source < sources.size(); ) {
-                Held from = sources.get(source);
-                long count = Math.min(room, from.holding().items() - skip);
+                Found from = sources.get(source);
+                long count = Math.min(room, from.stock().items() - skip);
                 if (count > 0) {
                     filling.add(new Slice(from, skip, count));
                 }
                 room -= count;
                 skip += count;
-                if (skip == from.holding().items()) {
+                if (skip == from.stock().items()) {
                     source++;
                     skip = 0;
                 }
@@ -216,31 +216,31 @@ final class Inheritance {
     private void fill(String buffer, List<Slice> filling) {
         Target target = target(End.Kind.POP, buffer);
         long total = filling.stream().mapToLong(Slice::count).sum();
-        int turn = 0;
+        int leg = 0;
         for (int index = 0; index < filling.size(); index++) {
             Slice slice = filling.get(index);
             // Within one consignment the moves to an end keep their order.
             if (index > 0
                     && slice.from().shard() != filling.get(index - 1).from().shard()) {
-                turn++;
+                leg++;
             }
-            String from = slice.from().holding().name();
+            String from = slice.from().stock().name();
             Move move = new Move(
                     End.Kind.POP, from, target.end(), slice.skip(), slice.count(), index == 0 ? total : Move.LATER);
-            send(target.shard(), turn, slice.from(), move);
+            send(target.shard(), leg, slice.from(), move);
         }
     }
 
-    private void bequeathPorts(List<Held> ports, Layout layout, int keeper) {
+    private void bequeathPorts(List<Found> ports, Layout layout, int keeper) {
         long goneBytes = 0;
-        for (Held held : ports) {
-            Holding holding = held.holding();
-            Target target = targets.getOrDefault(name(holding), new Target(keeper, Move.NO_END));
-            send(target.shard(), 0, held, Move.whole(holding, target.end()));
+        for (Found port : ports) {
+            Stock stock = port.stock();
+            Target target = targets.getOrDefault(name(stock), new Target(keeper, Move.NO_END));
+            send(target.shard(), 0, port, Move.whole(stock, target.end()));
             if (target.end() == Move.NO_END) {
-                goneBytes += holding.bytes();
-                if (holding.items() > 0 && layout.ports().containsKey(holding.name())) {
-                    losses.add("port " + holding.name() + " would go, but keeps " + items(holding.items())
+                goneBytes += stock.bytes();
+                if (stock.items() > 0 && layout.ports().containsKey(stock.name())) {
+                    losses.add("port " + stock.name() + " would go, but keeps " + items(stock.items())
                             + " for clients that have not said done");
                 }
             }
@@ -251,14 +251,14 @@ final class Inheritance {
         }
     }
 
-    private void send(int shard, int turn, Held from, Move move) {
-        Holding holding = from.holding();
-        double share = holding.items() == 0 ? 1 : (double) move.count() / holding.items();
-        bytes.row(shard).merge(from.shard(), (long) (share * holding.bytes()), Long::sum);
+    private void send(int shard, int leg, Found from, Move move) {
+        Stock stock = from.stock();
+        double share = stock.items() == 0 ? 1 : (double) move.count() / stock.items();
+        bytes.row(shard).merge(from.shard(), (long) (share * stock.bytes()), Long::sum);
         moves.computeIfAbsent(
                         shard,
-                        _ -> new TreeMap<>(Comparator.comparingInt(Turn::number).thenComparingInt(Turn::source)))
-                .computeIfAbsent(new Turn(turn, from.shard()), _ -> new ArrayList<>())
+                        _ -> new TreeMap<>(Comparator.comparingInt(Leg::number).thenComparingInt(Leg::source)))
+                .computeIfAbsent(new Leg(leg, from.shard()), _ -> new ArrayList<>())
                 .add(move);
     }
 
@@ -271,18 +271,18 @@ final class Inheritance {
     }
 
     private long count(Holder holder) {
-        return held(holder).stream().mapToLong(held -> held.holding().items()).sum();
+        return found(holder).stream().mapToLong(found -> found.stock().items()).sum();
     }
 
-    private List<Held> held(Holder holder) {
+    private List<Found> found(Holder holder) {
         return holder.slots().stream()
                 .map(slot -> unassigned.get(new Layouts.EndName(holder.kind(), slot.name())))
                 .filter(Objects::nonNull)
                 .toList();
     }
 
-    private static Layouts.EndName name(Holding holding) {
-        return new Layouts.EndName(holding.kind(), holding.name());
+    private static Layouts.EndName name(Stock stock) {
+        return new Layouts.EndName(stock.kind(), stock.name());
     }
 
     private static String label(End.Kind kind, String name) {

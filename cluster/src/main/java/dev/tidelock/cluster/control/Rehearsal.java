@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Part;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,7 +22,7 @@ final class Rehearsal {
     /** Throws a refusal if a leader or a follower would fail on the install. */
     static void requireInstallable(Part part) {
         try {
-            ShardState state = ShardState.empty(part.shard());
+            ShardState state = CommittedState.empty(part.shard());
             Engine engine = state.lead(1, 0);
             engine.admin().install(part, List.of(), () -> {});
             ByteString record = engine.turn(0).record();

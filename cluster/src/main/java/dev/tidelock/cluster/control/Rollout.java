@@ -5,7 +5,7 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.Inheritance.Held;
+import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
@@ -14,8 +14,8 @@ import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
-import dev.tidelock.engine.Holding;
 import dev.tidelock.engine.Space;
+import dev.tidelock.engine.Stock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -138,27 +138,27 @@ final class Rollout {
         }
     }
 
-    private Deployment decide(Deployment deployment, List<Held> holdings) {
+    private Deployment decide(Deployment deployment, List<Found> stocks) {
         Layout layout = deployment.layout();
         Layout next = deployment.other();
         if (next != null) {
             Definition after = definition(next);
-            Inheritance inheritance = new Inheritance(holdings, layout, writer.definition(layout.id()), after);
+            Inheritance inheritance = new Inheritance(stocks, layout, writer.definition(layout.id()), after);
             requireSafe(inheritance);
             requireRoom(inheritance, layout);
             rehearse(after);
             return new Deployment(name, Stage.REPLACING, next, layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
-            requireDelivered(name, holdings, layout);
+            requireDelivered(name, stocks, layout);
         }
-        dropped = Inheritance.undelivered(holdings, layout).stream()
-                .mapToLong(Holding::items)
+        dropped = Inheritance.undelivered(stocks, layout).stream()
+                .mapToLong(Stock::items)
                 .sum();
         return deployment.at(dropped > 0 ? Stage.DISCARDING : Stage.CLEARING);
     }
 
-    private List<Held> freeze(Layout layout) {
+    private List<Found> freeze(Layout layout) {
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
         while (order(layout, Orders.FREEZE).contains(false)) {
             if (deadline.passed()) {
@@ -170,7 +170,7 @@ final class Rollout {
     }
 
     /** How much each end of a connector holds. */
-    static List<Held> count(Calls calls, LeaderCalls leaders, Layout layout, Duration patience) {
+    static List<Found> count(Calls calls, LeaderCalls leaders, Layout layout, Duration patience) {
         return calls
                 .all(
                         layout.shards(),
@@ -179,7 +179,7 @@ final class Rollout {
                                         .call(shard, Exports.COUNT, new Queries.PartOf(shard, layout.id()), patience)
                                         .all()
                                         .stream()
-                                        .map(holding -> new Held(shard, holding))
+                                        .map(stock -> new Found(shard, stock))
                                         .toList())
                 .stream()
                 .flatMap(List::stream)
@@ -191,14 +191,14 @@ final class Rollout {
         Layout before = deployment.other();
         Layout source = Objects.requireNonNullElse(before, layout);
         boolean replacing = deployment.stage() == Stage.REPLACING;
-        List<Held> holdings = before == null
+        List<Found> stocks = before == null
                 ? List.of()
                 : count(calls, leaders, before, ORDER_PATIENCE).stream()
-                        .filter(held -> replacing || held.holding().kind().port())
+                        .filter(held -> replacing || held.stock().kind().port())
                         .toList();
         Definition after = definition(layout);
         Inheritance inheritance =
-                new Inheritance(holdings, source, replacing ? writer.definition(source.id()) : null, after);
+                new Inheritance(stocks, source, replacing ? writer.definition(source.id()) : null, after);
         try {
             requireSafe(inheritance);
             // A replacement was rehearsed while the connector before it could still be thawed.
@@ -261,8 +261,8 @@ final class Rollout {
         return new Orders.Target(shard, name, layout.id(), stamp);
     }
 
-    static void requireDelivered(String name, List<Held> holdings, Layout layout) {
-        List<String> full = Inheritance.undelivered(holdings, layout).stream()
+    static void requireDelivered(String name, List<Found> stocks, Layout layout) {
+        List<String> full = Inheritance.undelivered(stocks, layout).stream()
                 .map(Inheritance::holds)
                 .toList();
         if (!full.isEmpty()) {

@@ -71,7 +71,7 @@ final class Rollouts {
     }
 
     /** What a running connector holds just now, without the contents. Looking first spares it a needless freeze. */
-    List<Inheritance.Held> glance(String name, Layout layout) {
+    List<Inheritance.Found> glance(String name, Layout layout) {
         try {
             return Rollout.count(calls, leaders, layout, LOOK_PATIENCE);
         } catch (ClusterException e) {

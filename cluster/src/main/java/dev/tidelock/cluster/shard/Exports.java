@@ -6,10 +6,10 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.engine.Holding;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
+import dev.tidelock.engine.Stock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,7 @@ public final class Exports {
     private static final Duration ABANDONED_AFTER = Duration.ofSeconds(20);
 
     /** Empty if the part is not there. */
-    public record Holdings(List<Holding> all) {}
+    public record Stocks(List<Stock> all) {}
 
     /**
      * Asks for one piece of a drained part's contents.
@@ -36,8 +36,8 @@ public final class Exports {
     /** The record is null if this server did not hand out the piece before. */
     public record Piece(@Nullable ByteString record, long ticket, boolean more) {}
 
-    public static final Method<Queries.PartOf, Holdings> COUNT =
-            new Method<>("count", Queries.PartOf.class, Holdings.class);
+    public static final Method<Queries.PartOf, Stocks> COUNT =
+            new Method<>("count", Queries.PartOf.class, Stocks.class);
     public static final Method<Queries.PartOf, Space> SPACE = new Method<>("space", Queries.PartOf.class, Space.class);
     public static final Method<Fetch, Piece> FETCH = new Method<>("export", Fetch.class, Piece.class);
 
@@ -76,9 +76,8 @@ public final class Exports {
     void serve(Calls calls) {
         calls.serve(
                 COUNT,
-                part -> new Holdings(Waiting.result(copies.requireHost(part.shard())
-                        .<List<Holding>>ask(
-                                (engine, done) -> engine.admin().count(part.deployment(), done::complete)))));
+                part -> new Stocks(Waiting.result(copies.requireHost(part.shard())
+                        .<List<Stock>>ask((engine, done) -> engine.admin().count(part.deployment(), done::complete)))));
         calls.serve(
                 SPACE,
                 part -> Waiting.result(copies.requireHost(part.shard())

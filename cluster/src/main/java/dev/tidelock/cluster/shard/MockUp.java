@@ -7,8 +7,8 @@ import dev.tidelock.cluster.Venue;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
@@ -38,7 +38,7 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
         this.name = name;
         for (Part part :
                 Planner.plan(name, 1, connector, rules, ShardSlot.madeUp(rules)).parts()) {
-            Engine engine = ShardState.empty(part.shard()).lead(TERM, EngineHost.nowNanos());
+            Engine engine = CommittedState.empty(part.shard()).lead(TERM, EngineHost.nowNanos());
             engine.admin().install(part, List.of(), () -> {});
             hosts.put(
                     part.shard(),

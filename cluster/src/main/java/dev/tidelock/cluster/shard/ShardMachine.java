@@ -6,6 +6,7 @@ import dev.tidelock.automaton.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.replication.StateMachine;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -46,7 +47,7 @@ final class ShardMachine implements StateMachine {
 
     ShardMachine(int shard, Leading leading) {
         this.leading = leading;
-        state = ShardState.empty(shard);
+        state = CommittedState.empty(shard);
     }
 
     static byte[] engineRecord(ByteString record) {
@@ -128,7 +129,7 @@ final class ShardMachine implements StateMachine {
             fences.put(header.readUTF(), header.readLong());
         }
         used = !fences.isEmpty();
-        state = ShardState.restore(snapshot);
+        state = CommittedState.restore(snapshot);
         installs = state.installs();
     }
 

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Definition;
-import dev.tidelock.cluster.control.Inheritance.Held;
+import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
-import dev.tidelock.engine.Holding;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
@@ -34,19 +34,18 @@ final class Bequest {
     final Map<String, List<String>> contents = new TreeMap<>();
 
     Bequest(Definition before, Function<String, List<String>> items, Definition after) {
-        List<Held> holdings = new ArrayList<>();
+        List<Found> stocks = new ArrayList<>();
         Map<String, Integer> shards = new HashMap<>();
         for (Part part : before.plan().parts()) {
             for (End end : ends(part)) {
                 if (end.kind() == End.Kind.POP || end.kind() == End.Kind.CELL) {
                     int count = items.apply(end.name()).size();
-                    holdings.add(
-                            new Held(part.shard(), new Holding(end.kind(), end.name(), count, (long) count << 20)));
+                    stocks.add(new Found(part.shard(), new Stock(end.kind(), end.name(), count, (long) count << 20)));
                     shards.put(end.name(), part.shard());
                 }
             }
         }
-        inheritance = new Inheritance(holdings, Layouts.of(1, "", before), before, after);
+        inheritance = new Inheritance(stocks, Layouts.of(1, "", before), before, after);
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);
@@ -69,10 +68,10 @@ final class Bequest {
     }
 
     /** Between two texts with no placement rules, where each named buffer or cell holds one item: its own name. */
-    static Bequest of(String before, String after, String... holding) {
+    static Bequest of(String before, String after, String... stock) {
         Definition old = define(before);
-        assertThat(holders(old)).containsAll(List.of(holding));
-        return new Bequest(old, name -> List.of(holding).contains(name) ? List.of(name) : List.of(), define(after));
+        assertThat(holders(old)).containsAll(List.of(stock));
+        return new Bequest(old, name -> List.of(stock).contains(name) ? List.of(name) : List.of(), define(after));
     }
 
     static Definition define(String treo, PlacementRule... rules) {

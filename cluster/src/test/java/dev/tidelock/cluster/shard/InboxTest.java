@@ -3,12 +3,12 @@ package dev.tidelock.cluster.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.shard.CommittedState;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-    private final Engine engine = ShardState.empty(1).lead(1, 0);
+    private final Engine engine = CommittedState.empty(1).lead(1, 0);
     private final Inbox inbox = new Inbox();
 
     @Test

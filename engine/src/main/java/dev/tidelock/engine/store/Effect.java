@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One change to a shard's durable state. The log, snapshots and holdings are all lists of these.
+ * One change to a shard's durable state. The log, snapshots and stocks are all lists of these.
  *
  * <p>Effects apply to the part last selected or installed. An {@code end} is numbered through the part's fragments in
  * order, and a {@code lane} numbers a client within its port.
@@ -23,7 +23,7 @@ public sealed interface Effect {
 
     record Remove() implements Effect {}
 
-    /** Keeps the holding of a port that this deployment no longer has. */
+    /** Keeps the stock of a port that this deployment no longer has. */
     record Orphan(End.Kind kind, String name, long items, ByteString state) implements Effect {}
 
     /** Step numbers below {@code limit} may have been given out. */
@@ -75,8 +75,8 @@ public sealed interface Effect {
     /** The other half of a split buffer has saved the items below {@code index}. */
     record Delivered(int end, long index) implements Effect {}
 
-    /** A share of a run is held until its decision. {@code route} leads from the decider to this shard. */
-    record Prepare(RoundId round, List<Integer> route, List<Held> holds) implements Effect {}
+    /** A share of a run is held until its decision. {@code route} leads from the coordinator to this shard. */
+    record Prepare(RoundId round, List<Integer> route, List<SavedHold> holds) implements Effect {}
 
     /**
      * One hold of a prepared share.
@@ -85,12 +85,12 @@ public sealed interface Effect {
      * @param index the position in the lane that it will use
      * @param reason whether the end is only relied upon, so that {@code use} is not applied
      */
-    record Held(int step, long index, boolean reason, Use use) {}
+    record SavedHold(int step, long index, boolean reason, Use use) {}
 
     /** Applies the first {@code prefix} steps of a prepared share, and drops the share. */
     record Resolve(RoundId round, int prefix) implements Effect {}
 
-    /** No round of that decider up to this one may be prepared any more. */
+    /** No round of that coordinator up to this one may be prepared any more. */
     record Mark(RoundId round) implements Effect {}
 
     /** This shard has decided a round, and must tell the fragment at the end of each route. */
@@ -100,9 +100,9 @@ public sealed interface Effect {
      * The committed part of a share that {@code shard} voted for before saving it. It is kept as long as the commit. Its
      * ends are numbered within that shard's fragment.
      */
-    record ShareCopy(RoundId round, int shard, List<Held> holds) implements Effect {}
+    record PrepareCopy(RoundId round, int shard, List<SavedHold> holds) implements Effect {}
 
-    /** From this round on, its decider may commit steps at the port that this log does not have. */
+    /** From this round on, its coordinator may commit steps at the port that this log does not have. */
     record Pledge(int end, RoundId round, List<Integer> route) implements Effect {}
 
     record Unpledge(int end) implements Effect {}

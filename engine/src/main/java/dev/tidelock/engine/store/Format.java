@@ -34,7 +34,7 @@ public final class Format {
     // From PLEDGES_VERSION on.
     static final int PLEDGE = 19;
     static final int UNPLEDGE = 20;
-    static final int SHARE_COPY = 21;
+    static final int PREPARE_COPY = 21;
 
     // From WAITING_VERSION on.
     static final int AWAIT = 22;

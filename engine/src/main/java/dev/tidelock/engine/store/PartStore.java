@@ -24,17 +24,17 @@ public final class PartStore {
     private final List<EndStore> ends = new ArrayList<>();
     private final Map<RoundId, Effect.Prepare> prepared = new LinkedHashMap<>();
     private final Map<RoundId, Effect.Commit> commits = new LinkedHashMap<>();
-    private final ListMultimap<RoundId, Effect.ShareCopy> shareCopies =
+    private final ListMultimap<RoundId, Effect.PrepareCopy> prepareCopies =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final Map<Integer, Effect.Pledge> pledges = new LinkedHashMap<>();
-    private final Map<Decider, RoundId> marks = new LinkedHashMap<>();
+    private final Map<Coordinator, RoundId> marks = new LinkedHashMap<>();
     private final List<Effect.Orphan> orphans = new ArrayList<>();
     private final Sharing sharing = new Sharing();
     private Stage stage = Stage.RUNNING;
 
-    private record Decider(int region, int shard) {
-        static Decider of(RoundId round) {
-            return new Decider(round.region(), round.shard());
+    private record Coordinator(int region, int shard) {
+        static Coordinator of(RoundId round) {
+            return new Coordinator(round.region(), round.shard());
         }
     }
 
@@ -76,24 +76,24 @@ public final class PartStore {
         return commits.values();
     }
 
-    public Collection<Effect.ShareCopy> shareCopies() {
-        return shareCopies.values();
+    public Collection<Effect.PrepareCopy> prepareCopies() {
+        return prepareCopies.values();
     }
 
     public Collection<Effect.Pledge> pledges() {
         return pledges.values();
     }
 
-    /** The latest round that was ever prepared here for this round's decider. */
+    /** The latest round that was ever prepared here for this round's coordinator. */
     public @Nullable RoundId mark(RoundId round) {
-        return marks.get(Decider.of(round));
+        return marks.get(Coordinator.of(round));
     }
 
     public List<Effect.Orphan> orphans() {
         return orphans;
     }
 
-    /** Whether the round is later than every round of its decider that was ever prepared here. */
+    /** Whether the round is later than every round of its coordinator that was ever prepared here. */
     public boolean isAboveMark(RoundId round) {
         RoundId mark = mark(round);
         return mark == null || round.isAfter(mark);
@@ -111,18 +111,18 @@ public final class PartStore {
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
             case Effect.Prepare prepare -> {
                 prepared.put(prepare.round(), prepare);
-                marks.put(Decider.of(prepare.round()), prepare.round());
+                marks.put(Coordinator.of(prepare.round()), prepare.round());
             }
             case Effect.Resolve resolve -> resolve(resolve);
             case Effect.Commit commit -> commits.put(commit.round(), commit);
-            case Effect.ShareCopy copy -> shareCopies.put(copy.round(), copy);
+            case Effect.PrepareCopy copy -> prepareCopies.put(copy.round(), copy);
             case Effect.Settle settle -> {
                 commits.remove(settle.round());
-                shareCopies.removeAll(settle.round());
+                prepareCopies.removeAll(settle.round());
             }
             case Effect.Pledge pledge -> pledges.put(pledge.end(), pledge);
             case Effect.Unpledge unpledge -> pledges.remove(unpledge.end());
-            case Effect.Mark mark -> marks.put(Decider.of(mark.round()), mark.round());
+            case Effect.Mark mark -> marks.put(Coordinator.of(mark.round()), mark.round());
             case Effect.AddClient add -> ends.get(add.end()).add(add.lane(), add.name(), add.done());
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
@@ -133,7 +133,8 @@ public final class PartStore {
     }
 
     private void resolve(Effect.Resolve resolve) {
-        for (Effect.Held held : requireNonNull(prepared.remove(resolve.round())).holds()) {
+        for (Effect.SavedHold held :
+                requireNonNull(prepared.remove(resolve.round())).holds()) {
             if (held.step() < resolve.prefix() && !held.reason()) {
                 apply(held.use());
             }
@@ -153,7 +154,7 @@ public final class PartStore {
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));
         commits().forEach(out);
-        shareCopies().forEach(out);
+        prepareCopies().forEach(out);
         pledges().forEach(out);
     }
 }

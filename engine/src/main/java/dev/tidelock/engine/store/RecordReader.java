@@ -87,7 +87,7 @@ public final class RecordReader {
             case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));
             case Format.RESOLVE -> new Effect.Resolve(round(), small());
             case Format.COMMIT -> new Effect.Commit(round(), small(), list(this::route));
-            case Format.SHARE_COPY -> new Effect.ShareCopy(round(), small(), list(this::held));
+            case Format.PREPARE_COPY -> new Effect.PrepareCopy(round(), small(), list(this::held));
             case Format.PLEDGE -> {
                 RoundId round = round();
                 yield new Effect.Pledge(end(), round, route());
@@ -111,8 +111,8 @@ public final class RecordReader {
         };
     }
 
-    private Effect.Held held() throws IOException {
-        return new Effect.Held(small(), number(), small() != 0, use());
+    private Effect.SavedHold held() throws IOException {
+        return new Effect.SavedHold(small(), number(), small() != 0, use());
     }
 
     private Effect.Use use() throws IOException {

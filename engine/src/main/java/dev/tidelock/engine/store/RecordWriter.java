@@ -50,7 +50,7 @@ public final class RecordWriter {
             encode(effect);
             if (effect instanceof Effect.Pledge
                     || effect instanceof Effect.Unpledge
-                    || effect instanceof Effect.ShareCopy) {
+                    || effect instanceof Effect.PrepareCopy) {
                 version = Math.max(version, Format.PLEDGES_VERSION);
             } else if (effect instanceof Effect.Await || effect instanceof Effect.Withdraw) {
                 version = Format.WAITING_VERSION;
@@ -119,8 +119,8 @@ public final class RecordWriter {
                     route(route);
                 }
             }
-            case Effect.ShareCopy copy -> {
-                round(Format.SHARE_COPY, copy.round());
+            case Effect.PrepareCopy copy -> {
+                round(Format.PREPARE_COPY, copy.round());
                 numbers(copy.shard());
                 holds(copy.holds());
             }
@@ -165,9 +165,9 @@ public final class RecordWriter {
         holds(prepare.holds());
     }
 
-    private void holds(List<Effect.Held> holds) throws IOException {
+    private void holds(List<Effect.SavedHold> holds) throws IOException {
         numbers(holds.size());
-        for (Effect.Held held : holds) {
+        for (Effect.SavedHold held : holds) {
             numbers(held.step(), held.index(), held.reason() ? 1 : 0);
             use(held.use());
         }

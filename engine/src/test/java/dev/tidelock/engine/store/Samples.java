@@ -73,10 +73,10 @@ final class Samples {
                 new Effect.Pledge(IN, pledged, List.of(5, SHARD)),
                 new Effect.Pledge(OUT, pledged, List.of(5, SHARD)),
                 new Effect.Unpledge(OUT),
-                new Effect.ShareCopy(
+                new Effect.PrepareCopy(
                         new RoundId(0, SHARD, 4, 2),
                         4,
-                        List.of(new Effect.Held(3, 17, false, new Effect.Use(1, 2, 13, 0, ORDER, null)))));
+                        List.of(new Effect.SavedHold(3, 17, false, new Effect.Use(1, 2, 13, 0, ORDER, null)))));
     }
 
     /** It leaves outcomes, items, a share in doubt and a kept commit behind. */
@@ -106,15 +106,15 @@ final class Samples {
                 new Effect.Prepare(
                         resolved,
                         List.of(5, 4, SHARD),
-                        List.of(new Effect.Held(0, 1, false, new Effect.Use(PUSH, 0, 7, 0, Value.NULL, null)))),
+                        List.of(new Effect.SavedHold(0, 1, false, new Effect.Use(PUSH, 0, 7, 0, Value.NULL, null)))),
                 new Effect.Resolve(resolved, Integer.MAX_VALUE),
                 new Effect.Prepare(
                         inDoubt,
                         List.of(5, SHARD),
                         List.of(
-                                new Effect.Held(
+                                new Effect.SavedHold(
                                         0, 43, false, new Effect.Use(IN, 0, 9, ORDER.fingerprint(), null, null)),
-                                new Effect.Held(1, 0, true, new Effect.Use(OUT, 0, 11, 0, null, null)))),
+                                new Effect.SavedHold(1, 0, true, new Effect.Use(OUT, 0, 11, 0, null, null)))),
                 new Effect.Mark(new RoundId(0, 6, 1, 77)),
                 new Effect.Commit(settled, 1, List.of(List.of(SHARD, 4))),
                 new Effect.Settle(settled),

@@ -94,9 +94,10 @@ final class Auditor {
             }
             case Effect.Commit commit -> {
                 decide(commit.round(), commit.prefix());
-                forEachShare(commit.round(), (voter, share) -> settle(voter, share, commit.prefix()));
+                forEachShare(commit.round(), (participant, share) -> settle(participant, share, commit.prefix()));
             }
-            case Effect.ShareCopy copy -> saved(copy.shard(), deployment).ifPresent(voter -> settle(voter, copy));
+            case Effect.PrepareCopy copy ->
+                saved(copy.shard(), deployment).ifPresent(participant -> settle(participant, copy));
             case Effect.Resolve resolve -> {
                 checkState(
                         resolve.prefix() == 0 || prefixes.containsKey(round(resolve.round())),
@@ -105,16 +106,16 @@ final class Auditor {
                 decide(resolve.round(), resolve.prefix());
             }
             case Effect.Settle settle -> {
-                forEachShare(settle.round(), (voter, _) -> {
+                forEachShare(settle.round(), (participant, _) -> {
                     throw new IllegalStateException(
-                            settle + " came while shard " + voter.part().shard() + " was in doubt");
+                            settle + " came while shard " + participant.part().shard() + " was in doubt");
                 });
-                part.shareCopies().stream()
+                part.prepareCopies().stream()
                         .filter(copy -> copy.round().equals(settle.round()))
                         .forEach(copy -> checkState(
                                 saved(copy.shard(), deployment).stream()
-                                        .noneMatch(voter -> voter.isAboveMark(copy.round())),
-                                "%s was forgotten before its voter had saved it",
+                                        .noneMatch(participant -> participant.isAboveMark(copy.round())),
+                                "%s was forgotten before its participant had saved it",
                                 copy));
             }
             default -> {}
@@ -126,32 +127,32 @@ final class Auditor {
         checkState(first == prefix, "%s ended with %s steps at one shard, and %s at another", id, first, prefix);
     }
 
-    private void settle(PartStore voter, Effect.Prepare share, int prefix) {
-        for (Effect.Held held : share.holds()) {
-            EndStore end = voter.ends().get(held.use().end());
+    private void settle(PartStore participant, Effect.Prepare share, int prefix) {
+        for (Effect.SavedHold held : share.holds()) {
+            EndStore end = participant.ends().get(held.use().end());
             if (held.step() < prefix && !held.reason() && end.end().kind().port()) {
                 settle(end, held.use(), held.index());
             }
         }
     }
 
-    /** A share that only its decider has saved must be one that the voter's next leader would ask for. */
-    private void settle(PartStore voter, Effect.ShareCopy copy) {
-        int firstEnd = voter.part().fragments().stream()
+    /** A share that only its coordinator has saved must be one that the participant's next leader would ask for. */
+    private void settle(PartStore participant, Effect.PrepareCopy copy) {
+        int firstEnd = participant.part().fragments().stream()
                 .takeWhile(fragment -> fragment.region() != copy.round().region())
                 .mapToInt(fragment -> fragment.ends().size())
                 .sum();
-        for (Effect.Held held : copy.holds()) {
+        for (Effect.SavedHold held : copy.holds()) {
             int end = firstEnd + held.use().end();
             checkState(
-                    !voter.isAboveMark(copy.round())
-                            || voter.pledges().stream()
+                    !participant.isAboveMark(copy.round())
+                            || participant.pledges().stream()
                                     .anyMatch(pledge -> pledge.end() == end
                                             && pledge.round().shard()
                                                     == copy.round().shard()),
                     "%s was committed without a pledge",
                     copy);
-            settle(voter.ends().get(end), held.use(), held.index());
+            settle(participant.ends().get(end), held.use(), held.index());
         }
     }
 

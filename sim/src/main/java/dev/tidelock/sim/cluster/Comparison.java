@@ -3,10 +3,10 @@ package dev.tidelock.sim.cluster;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.engine.Admin;
-import dev.tidelock.engine.Holding;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Shipment;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
@@ -30,7 +30,7 @@ final class Comparison {
         for (int index = 0; index < part.ends().size(); index++) {
             PartReport.EndReport end = part.ends().get(index);
             if (end.kind() != End.Kind.PUSH) {
-                Move move = Move.whole(new Holding(end.kind(), end.name(), end.waiting(), 0), index);
+                Move move = Move.whole(new Stock(end.kind(), end.name(), end.waiting(), 0), index);
                 checkState(leader.export(deployment, List.of(move), shipments::add), "%s is not there", end.name());
             }
         }

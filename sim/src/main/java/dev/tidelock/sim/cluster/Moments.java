@@ -16,15 +16,15 @@ import java.util.function.BiConsumer;
 final class Moments {
     /** A kind of message, with the roles at the two ends of its way. */
     private enum Talk {
-        PREPARE("decider", "voter"),
-        VOTE("voter", "decider"),
-        COMMIT("decider", "voter"),
-        ABORT("decider", "voter"),
-        ACKNOWLEDGEMENT("voter", "decider"),
-        QUESTION("voter", "decider"),
-        EARLY_VOTE("voter", "decider"),
-        RECALL("voter", "decider"),
-        COPIES("decider", "voter"),
+        PREPARE("coordinator", "participant"),
+        VOTE("participant", "coordinator"),
+        COMMIT("coordinator", "participant"),
+        ABORT("coordinator", "participant"),
+        ACKNOWLEDGEMENT("participant", "coordinator"),
+        QUESTION("participant", "coordinator"),
+        EARLY_VOTE("participant", "coordinator"),
+        RECOVERY("participant", "coordinator"),
+        COPIES("coordinator", "participant"),
         ITEMS("writing half", "reading half"),
         CREDIT("reading half", "writing half");
 
@@ -54,12 +54,12 @@ final class Moments {
     }
 
     private static final Map<Class<?>, String> WRITINGS = Map.ofEntries(
-            Map.entry(Effect.Prepare.class, "voter's share"),
-            Map.entry(Effect.Resolve.class, "voter's resolution"),
-            Map.entry(Effect.Commit.class, "decider's commit"),
-            Map.entry(Effect.Pledge.class, "voter's pledge"),
-            Map.entry(Effect.Unpledge.class, "voter's end of a pledge"),
-            Map.entry(Effect.Settle.class, "decider's settlement"),
+            Map.entry(Effect.Prepare.class, "participant's share"),
+            Map.entry(Effect.Resolve.class, "participant's resolution"),
+            Map.entry(Effect.Commit.class, "coordinator's commit"),
+            Map.entry(Effect.Pledge.class, "participant's pledge"),
+            Map.entry(Effect.Unpledge.class, "participant's end of a pledge"),
+            Map.entry(Effect.Settle.class, "coordinator's settlement"),
             Map.entry(Effect.Await.class, "saved request"),
             Map.entry(Effect.Withdraw.class, "withdrawal"),
             Map.entry(Effect.Use.class, "own step"),
@@ -115,7 +115,7 @@ final class Moments {
         if (notice.getKind() == Messages.Notice.Kind.DECISION) {
             return notice.getPrefix() > 0 ? Talk.COMMIT : Talk.ABORT;
         }
-        if (notice.getKind() == Messages.Notice.Kind.VOTE && notice.getVoterTerm() > 0) {
+        if (notice.getKind() == Messages.Notice.Kind.VOTE && notice.getParticipantTerm() > 0) {
             return Talk.EARLY_VOTE;
         }
         return Talk.valueOf(notice.getKind().name());

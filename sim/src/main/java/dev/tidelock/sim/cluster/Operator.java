@@ -6,10 +6,10 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Delivery;
-import dev.tidelock.engine.Holding;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Shipment;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
@@ -122,7 +122,7 @@ final class Operator {
     }
 
     private void count() {
-        Order<List<Holding>> count = (admin, part, answer) -> admin.count(part.deployment(), answer);
+        Order<List<Stock>> count = (admin, part, answer) -> admin.count(part.deployment(), answer);
         order(plan, count, counts -> {
             Plan next = scenario.placeAgain(deployment() + 1, random);
             if (keepsEverything(next, counts.stream().flatMap(List::stream).toList())) {
@@ -134,7 +134,7 @@ final class Operator {
     }
 
     /** Gathers the pieces for one new part after the other. */
-    private void export(Plan next, List<List<Holding>> counts, Map<Integer, List<ByteString>> pieces) {
+    private void export(Plan next, List<List<Stock>> counts, Map<Integer, List<ByteString>> pieces) {
         if (pieces.size() == next.parts().size()) {
             replace(next, pieces);
             return;
@@ -144,7 +144,7 @@ final class Operator {
         List<Part> old = plan.parts();
         Order<Shipment> export = (admin, part, answer) -> {
             List<Move> moves = counts.get(old.indexOf(part)).stream()
-                    .map(holding -> Move.whole(holding, end(heir, holding)))
+                    .map(stock -> Move.whole(stock, end(heir, stock)))
                     .filter(move -> move.end() != Move.NO_END)
                     .toList();
             // A deposed leader may not have seen the part drain. It never answers, and another is asked.
@@ -194,11 +194,11 @@ final class Operator {
     }
 
     /** Another placement may fuse buffers otherwise, and has other buffers for dead letters. */
-    private boolean keepsEverything(Plan next, List<Holding> holdings) {
+    private boolean keepsEverything(Plan next, List<Stock> stocks) {
         return buffers(plan).equals(buffers(next))
-                && holdings.stream()
-                        .allMatch(holding -> holding.items() == 0
-                                || next.parts().stream().anyMatch(part -> end(part, holding) != Move.NO_END));
+                && stocks.stream()
+                        .allMatch(stock -> stock.items() == 0
+                                || next.parts().stream().anyMatch(part -> end(part, stock) != Move.NO_END));
     }
 
     private static Set<String> buffers(Plan plan) {
@@ -209,10 +209,10 @@ final class Operator {
                 .collect(Collectors.toSet());
     }
 
-    private static int end(Part part, Holding holding) {
+    private static int end(Part part, Stock stock) {
         int index = Iterables.indexOf(
                 Iterables.concat(Lists.transform(part.fragments(), Fragment::ends)),
-                end -> end.kind() == holding.kind() && end.name().equals(holding.name()));
+                end -> end.kind() == stock.kind() && end.name().equals(stock.name()));
         return index < 0 ? Move.NO_END : index;
     }
 

@@ -43,7 +43,7 @@ record Scenario(Connector connector, Plan plan) {
             .map(Scenario::compile)
             .toList();
 
-    /** A large buffer that starts nearly full, so that its decider counts on credit that has yet to arrive. */
+    /** A large buffer that starts nearly full, so that its coordinator counts on credit that has yet to arrive. */
     private static final Scenario BACKLOG = placed(
             new ConnectorBuilder()
                     .sync("a", "m")

@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.shard.CommittedState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ final class Shard {
         this.id = id;
         this.world = world;
         this.random = random;
-        this.committed = ShardState.empty(id);
+        this.committed = CommittedState.empty(id);
         elect();
     }
 
@@ -63,7 +64,7 @@ final class Shard {
             try {
                 ByteString.Output snapshot = ByteString.newOutput();
                 committed.snapshot().writeTo(snapshot);
-                committed = ShardState.restore(snapshot.toByteString().newInput());
+                committed = CommittedState.restore(snapshot.toByteString().newInput());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -179,7 +179,7 @@ final class Vigil {
                 .isPresent();
     }
 
-    /** In the latest deployment that has the port, once that has all its holdings. */
+    /** In the latest deployment that has the port, once that has all its stocks. */
     private Optional<Ledger> ledger(String port, String client) {
         return world.shards.keySet().stream()
                 .flatMap(shard -> world.auditor.saved(shard).parts().stream())

@@ -21,7 +21,7 @@ class EveryMomentTest {
                     Scenario.compile("(in, x, y, z) { sync(in, a) sync(a, b) sync(b, m) sync(m, c) sync(c, x)"
                             + " sync(m, y) fifo<2>(m, z) }"),
                     Map.of("in", 0, "a", 1, "b", 2, "m", 3, "c", 4, "x", 5, "y", 6, "z", 0)),
-            // Items flow towards the decider, and two rounds want one take.
+            // Items flow towards the coordinator, and two rounds want one take.
             Scenario.placed(
                     Scenario.compile("(a, b, out) { sync(a, l) sync(l, m) sync(b, m) sync(m, r) sync(r, out) }"),
                     Map.of("a", 0, "l", 1, "b", 2, "m", 3, "r", 4, "out", 5)),
@@ -47,7 +47,7 @@ class EveryMomentTest {
         // These need an earlier fault, so the seeded runs must show those.
         assertThat(totals.keySet())
                 .containsAll(Moments.all().stream()
-                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECALL|COPIES)|withdrawal.*"))
+                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECOVERY|COPIES)|withdrawal.*"))
                         .toList());
     }
 

@@ -9,6 +9,7 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
 import java.io.IOException;
@@ -103,7 +104,7 @@ final class Lockstep {
     private Lockstep(Plan plan, UnaryOperator<Part> asStored) {
         this.plan = plan;
         for (Part part : plan.parts()) {
-            logs.put(part.shard(), ShardState.empty(part.shard()));
+            logs.put(part.shard(), CommittedState.empty(part.shard()));
             elect(part.shard());
             host(part.shard()).engine.admin().install(asStored.apply(part), List.of(), () -> {});
         }
@@ -178,7 +179,7 @@ final class Lockstep {
     int restart(int shard) throws IOException {
         ByteString.Output snapshot = ByteString.newOutput();
         requireNonNull(logs.get(shard)).snapshot().writeTo(snapshot);
-        logs.put(shard, ShardState.restore(snapshot.toByteString().newInput()));
+        logs.put(shard, CommittedState.restore(snapshot.toByteString().newInput()));
         elect(shard);
         return snapshot.size();
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class PledgesTest {
     private static final int WRITER = 1;
     private static final int READER = 2;
-    private static final int DECIDER = 0;
+    private static final int COORDINATOR = 0;
 
     private final Lockstep cluster =
             new Lockstep("(a, b, out) { sync(a, m) sync(b, m) sync(m, out) }", "m=0 a=1 out=2 b=3");
@@ -25,8 +25,8 @@ class PledgesTest {
     }
 
     @Test
-    void aStepThatOnlyItsDeciderSavedSurvivesBothVoters() {
-        stepWithStalledVoters();
+    void aStepThatOnlyItsCoordinatorSavedSurvivesBothParticipants() {
+        stepWithStalledParticipants();
         cluster.elect(WRITER);
         cluster.elect(READER);
 
@@ -37,12 +37,12 @@ class PledgesTest {
 
         assertThat(writer.hears()).containsExactly("opened at 3 after done 0");
         assertThat(reader.taken).containsExactly(Service.item(2));
-        assertThat(cluster.count("recalled_shares")).isEqualTo(2);
+        assertThat(cluster.count("recovered_copies")).isEqualTo(2);
     }
 
     @Test
     void aRepeatWithAnotherValueIsAConflictOnceTheStepIsRecalled() {
-        stepWithStalledVoters();
+        stepWithStalledParticipants();
         cluster.elect(WRITER);
 
         Service writer = cluster.open("a", "writer");
@@ -53,9 +53,9 @@ class PledgesTest {
     }
 
     @Test
-    void nothingIsRefusedWhileTheDeciderCannotBeAsked() {
-        stepWithStalledVoters();
-        cluster.host(DECIDER).paused = true;
+    void nothingIsRefusedWhileTheCoordinatorCannotBeAsked() {
+        stepWithStalledParticipants();
+        cluster.host(COORDINATOR).paused = true;
         cluster.elect(WRITER);
 
         Service writer = cluster.open("a", "writer");
@@ -63,16 +63,16 @@ class PledgesTest {
         cluster.run(400);
         assertThat(writer.hears()).endsWith("2 unknown");
 
-        cluster.host(DECIDER).paused = false;
+        cluster.host(COORDINATOR).paused = false;
         writer.session.put(2, Service.item(2), Session.NO_TIMEOUT);
         cluster.run(400);
         assertThat(writer.hears()).containsExactly("2 completed");
     }
 
     @Test
-    void anIdlePortNeedsNoDeciderAfterAFailover() {
+    void anIdlePortNeedsNoCoordinatorAfterAFailover() {
         cluster.run(1100);
-        cluster.host(DECIDER).paused = true;
+        cluster.host(COORDINATOR).paused = true;
         cluster.elect(WRITER);
 
         Service writer = cluster.open("a", "writer");
@@ -94,7 +94,7 @@ class PledgesTest {
         assertThat(out.completions()).isBetween(2, 6);
     }
 
-    private void stepWithStalledVoters() {
+    private void stepWithStalledParticipants() {
         cluster.host(WRITER).stalled = true;
         cluster.host(READER).stalled = true;
         step(2);

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Stories in which a seeded or measured run once found a fault. */
 class RecoveryTest {
     @Test
-    void aDeciderWithNoEndsOfItsOwnFiresWhenItIsThawedLast() {
+    void aCoordinatorWithNoEndsOfItsOwnFiresWhenItIsThawedLast() {
         Lockstep merger = new Lockstep("(a, b, out) { sync(a, m) sync(b, m) sync(m, out) }", "a=0 b=1 m=2 out=3");
         merger.host(2).engine.admin().freeze(1, true, () -> {});
         merger.open("out").take();
@@ -44,7 +44,7 @@ class RecoveryTest {
         assertThat(out.taken).containsExactly(Service.item(7));
     }
 
-    /** The pauses end at different points of the voter's period of asking. */
+    /** The pauses end at different points of the participant's period of asking. */
     @ParameterizedTest
     @ValueSource(longs = {700, 725, 750, 775})
     void aRouteThatLostADecisionMendsWithoutATimerOrAWastedRound(long pauseMillis) {

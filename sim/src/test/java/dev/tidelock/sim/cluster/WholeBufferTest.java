@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A buffer on its decider's shard, which rounds fill on the strength of places that its reader is about to free. */
+/** A buffer on its coordinator's shard, which rounds fill on the strength of places that its reader is about to free. */
 class WholeBufferTest {
     private static final int CAPACITY = 128;
     private static final int ITEMS = 8000;

@@ -1,0 +1,13 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.End;
+
+/**
+ * How much one port, buffer or cell holds.
+ *
+ * @param kind {@code POP} for a buffer
+ * @param items acknowledged items that would be lost with it: a buffer's content, a port's kept takes, or a
+ *     cell's content unless that is its initial one
+ * @param bytes about what it takes of the heap, if it shares no value with another
+ */
+public record Stock(End.Kind kind, String name, long items, long bytes) {}

@@ -1,0 +1,246 @@
+package dev.tidelock.engine.buffer;
+
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.part.Budget;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The writing or reading end of a buffer. Its one lane is the buffer's free places, or its items. */
+public final class BufferEnd extends OwnEnd {
+    /** After so many rounds in a row have relied on the buffer's fill, they leave it to its other end. */
+    private static final int REASON_ROUNDS_IN_A_ROW = 8;
+
+    /** Long enough for the other end's offer to reach a coordinator elsewhere, and for a prepare to come back. */
+    private static final long BREAK_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    public final Buffer buffer;
+    final Lane lane;
+
+    /** The other end of a whole buffer. */
+    @Nullable
+    BufferEnd twin;
+
+    /** The way to the other half of a split buffer. */
+    @Nullable
+    BufferHalf half;
+
+    /** For the writing half of a split buffer: the reading half has places for the items below this index. */
+    long credit;
+
+    /** Only for a large buffer that rounds fill. */
+    private @Nullable Turnover turnover;
+
+    /** Null at the reading end of a whole buffer. */
+    private final @Nullable Weight weight;
+
+    public BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
+        super(store, region, index);
+        this.buffer = buffer;
+        this.lane = store.end().kind() == End.Kind.PUSH ? new Places() : new Contents();
+        this.weight = kind() == End.Kind.PUSH || buffer.writerShard() != buffer.readerShard() ? new Weight() : null;
+    }
+
+    public boolean isSplit() {
+        return half != null;
+    }
+
+    /** Whether it is a half that does not hear the other. */
+    public boolean isCutOff() {
+        return half != null && !region.context.links.isUp(half.peer);
+    }
+
+    /** Items below this index fit into the buffer, if its reading end is here. */
+    long placesLimit() {
+        return isOverLimit() ? store.items().end() : store.items().start() + buffer.capacity();
+    }
+
+    @Override
+    public Collection<? extends Lane> lanes() {
+        return List.of(lane);
+    }
+
+    @Override
+    public Lane lane(int id) {
+        return lane;
+    }
+
+    @Override
+    public boolean isBlocked() {
+        return super.isBlocked() || (twin != null && twin.reasons > 0);
+    }
+
+    /** A step may rely on one end of a buffer and use the other. */
+    @Override
+    public boolean hasRoomFor(RoundId round) {
+        return super.hasRoomFor(round)
+                && (twin == null
+                        || twin.reasons == 0
+                        || (Chain.of(round).equals(twin.owner) && twin.lastRound == round.number()));
+    }
+
+    @Override
+    protected boolean isKnown() {
+        return twin != null
+                && twin.uses == 0
+                && twin.reserved == 0
+                && reasonRounds < REASON_ROUNDS_IN_A_ROW
+                && !(kind() == End.Kind.PUSH && isOverLimit());
+    }
+
+    /**
+     * Without this, every place would idle for the length of a round before it is filled. A whole buffer that is mostly
+     * items has a slow reader, and rounds would only queue for it.
+     */
+    @Override
+    protected long expectedRoom() {
+        return turnover == null || (twin != null && 2L * store.items().size() > buffer.capacity())
+                ? 0
+                : turnover.places();
+    }
+
+    /** The reading end has freed so many places, for which rounds may be waiting. */
+    void noteFreed(long places) {
+        if (buffer.capacity() >= 2 * MOST_STEPS_ON_CREDIT && region.coordinatesOthers()) {
+            if (turnover == null) {
+                turnover = new Turnover(region.context);
+            }
+            turnover.add(places);
+            region.roomChanged();
+            changed();
+        }
+    }
+
+    @Override
+    public boolean isOverLimit() {
+        return weight != null && weight.isOverLimit();
+    }
+
+    /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */
+    void weigh() {
+        if (weight != null) {
+            var _ = weight.weigh(store.items().heapBytes());
+        } else if (twin != null) {
+            twin.weigh();
+        }
+    }
+
+    /** A shorter break is none: the next round would be here before the other end's region has run. */
+    @Override
+    public void release(Hold hold, boolean happened) {
+        super.release(hold, happened);
+        if (hold.role() == Hold.Role.REASON && reasons == 0) {
+            int rounds = reasonRounds;
+            region.context.timers.after(BREAK_NANOS, () -> {
+                if (reasonRounds == rounds) {
+                    reasonRounds = 0;
+                    changed();
+                }
+            });
+        }
+    }
+
+    @Override
+    public void holdsChanged() {
+        super.holdsChanged();
+        if (twin != null) {
+            twin.changed();
+        }
+    }
+
+    @Override
+    public void applied(Hold use, Effect.Use effect, boolean durable) {
+        weigh();
+        super.applied(use, effect, durable);
+        if (twin != null) {
+            twin.lane.refresh();
+            if (kind() == End.Kind.POP) {
+                twin.noteFreed(1);
+            }
+        } else if (half != null) {
+            half.changed();
+        }
+    }
+
+    private final class Weight extends Budget.Occupant {
+        Weight() {
+            super(region.part, Budget.Kind.ITEMS);
+        }
+
+        @Override
+        protected boolean isOverOwnLimit() {
+            return store.items().bytes() > Limits.BUFFER_BYTES;
+        }
+
+        /** It may be where the items of another buffer go next. */
+        @Override
+        protected boolean makesRoom() {
+            return kind() == End.Kind.PUSH && region.emptiesBuffers;
+        }
+
+        @Override
+        protected void reviewed() {
+            lane.refresh();
+            changed();
+            region.roomChanged();
+            region.part.noteActivity();
+            if (half != null) {
+                half.changed();
+            }
+        }
+    }
+
+    private final class Places extends Lane {
+        Places() {
+            super(BufferEnd.this, 0);
+        }
+
+        @Override
+        public long position() {
+            return store.items().end();
+        }
+
+        @Override
+        public long limit() {
+            return half == null || isOverLimit() ? placesLimit() : credit;
+        }
+
+        @Override
+        public Value item(long index) {
+            throw new IllegalStateException("a place holds no item");
+        }
+    }
+
+    private final class Contents extends Lane {
+        Contents() {
+            super(BufferEnd.this, 0);
+        }
+
+        @Override
+        public long position() {
+            return store.items().start();
+        }
+
+        @Override
+        public long limit() {
+            return store.items().end();
+        }
+
+        @Override
+        public Value item(long index) {
+            return store.items().at(index);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package dev.tidelock.engine.buffer;
+
+import dev.tidelock.engine.link.Windows;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.model.End;
+import java.util.function.IntFunction;
+
+/**
+ * One half of a buffer that is split between two shards. Items are numbered, so that each is handed over exactly once,
+ * and both items and credits are sent only once they are saved.
+ */
+abstract sealed class BufferHalf {
+    private static final int MESSAGE_BYTES = 1 << 20;
+
+    final BufferEnd end;
+    final int peer;
+    final Context context;
+    final Chore report;
+
+    private BufferHalf(BufferEnd end, int peer) {
+        this.end = end;
+        this.peer = peer;
+        this.context = end.region.context;
+        this.report = new Chore(context.reporting::add, this::report);
+    }
+
+    static BufferHalf of(BufferEnd end, IntFunction<ItemWindow> windowTo) {
+        return end.kind() == End.Kind.PUSH
+                ? new Writing(end, windowTo.apply(end.buffer.readerShard()))
+                : new Reading(end);
+    }
+
+    /** The link to the other half is new, or this half is. */
+    abstract void greet();
+
+    /** Arranges to tell the other half the state of this turn, once that is saved. */
+    abstract void report();
+
+    boolean hasItemsOnTheirWay() {
+        return end.kind() == End.Kind.PUSH && end.store.items().size() > 0;
+    }
+
+    void changed() {
+        report.schedule();
+    }
+
+    void send(Messages.Message.Builder message) {
+        end.region.send(peer, message);
+    }
+
+    /** Keeps each item until the reading half has saved it. */
+    static final class Writing extends BufferHalf {
+        private static final long BYTES_IN_FLIGHT = 8L << 20;
+
+        /** Items go an eighth of the buffer at a time, or a full one would move as a lump, with one stage working at a time. */
+        private static final int LEAST_AT_A_TIME = 128;
+
+        private final Chore sendRest = new Chore(context.timers.afterMillis(2), this::sendSaved);
+        private final Runnable sendWithRoom = this::sendSaved;
+        private final ItemWindow window;
+        private long bytesInWindow;
+        private boolean paused;
+        private long saved;
+        private long sent;
+        private boolean heard;
+
+        private Writing(BufferEnd end, ItemWindow window) {
+            super(end, end.buffer.readerShard());
+            this.window = window;
+            saved = end.store.items().end();
+        }
+
+        @Override
+        void greet() {
+            heard = false;
+            addToWindow(-bytesInWindow);
+            send(Messages.Message.newBuilder().setItems(items()));
+        }
+
+        @Override
+        void report() {
+            long written = end.store.items().end();
+            context.afterCommit(() -> {
+                saved = written;
+                context.closing.add(this::sendSaved);
+            });
+        }
+
+        void receive(Messages.Credit credit) {
+            if (credit.getReceived() > end.store.items().end()) {
+                // A later leader wrote those items, so this one is deposed and has yet to hear of it.
+                return;
+            }
+            if (credit.getReceived() > end.store.items().start()) {
+                long bytesBefore = end.store.items().heapBytes();
+                end.region.part.write(new Effect.Delivered(end.store.index(), credit.getReceived()));
+                addToWindow(
+                        -Math.min(bytesInWindow, bytesBefore - end.store.items().heapBytes()));
+            }
+            if (!heard) {
+                heard = true;
+                sent = credit.getReceived();
+            } else if (credit.getLimit() > end.credit) {
+                end.noteFreed(credit.getLimit() - end.credit);
+            }
+            end.credit = credit.getLimit();
+            paused = credit.getPaused();
+            end.region.roomChanged();
+            end.weigh();
+            end.lane.refresh();
+            end.region.part.noteActivity();
+            window.offerRoom();
+            sendSaved();
+        }
+
+        private void sendSaved() {
+            if (!heard || paused) {
+                return;
+            }
+            var items = end.store.items();
+            sent = Math.max(sent, items.start());
+            long stop = Math.min(saved, sent + Math.max(LEAST_AT_A_TIME, end.buffer.capacity() / 8));
+            if (stop < saved) {
+                sendRest.schedule();
+            }
+            while (sent < stop
+                    && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)
+                    && window.hasRoomFor(sendWithRoom)) {
+                Messages.Items.Builder message = items().setFirst(sent);
+                long bytes = 0;
+                for (; sent < stop && bytes < MESSAGE_BYTES; sent++) {
+                    message.addItems(Wire.item(items.at(sent)));
+                    bytes += items.heapBytesAt(sent);
+                }
+                addToWindow(bytes);
+                send(Messages.Message.newBuilder().setItems(message));
+            }
+        }
+
+        private void addToWindow(long bytes) {
+            bytesInWindow += bytes;
+            window.add(bytes);
+        }
+
+        private Messages.Items.Builder items() {
+            return Messages.Items.newBuilder().setBuffer(end.buffer.name());
+        }
+    }
+
+    /** Has the buffer's items, and grants its free places as credit. */
+    static final class Reading extends BufferHalf {
+        private final Chore endPause = new Chore(context.timers.afterMillis(100), this::endPause);
+
+        private Reading(BufferEnd end) {
+            super(end, end.buffer.writerShard());
+        }
+
+        @Override
+        void greet() {
+            changed();
+        }
+
+        @Override
+        void report() {
+            Messages.Credit.Builder credit = Messages.Credit.newBuilder()
+                    .setBuffer(end.buffer.name())
+                    .setReceived(end.store.items().end())
+                    .setLimit(end.placesLimit())
+                    .setPaused(isSwamped());
+            if (credit.getPaused()) {
+                endPause.schedule();
+            }
+            context.afterCommit(() ->
+                    context.closing.add(() -> send(Messages.Message.newBuilder().setCredit(credit))));
+        }
+
+        void receive(Messages.Items message) {
+            long index = message.getFirst();
+            for (Messages.Item item : message.getItemsList()) {
+                if (index++ == end.store.items().end()) {
+                    end.region.part.write(new Effect.Append(end.store.index(), Wire.value(item)));
+                }
+            }
+            end.weigh();
+            end.lane.refresh();
+            end.region.part.noteActivity();
+            changed();
+        }
+
+        private boolean isSwamped() {
+            return end.isOverLimit() && end.region.part.budget.isSwamped();
+        }
+
+        private void endPause() {
+            if (end.region.part.isAlive()) {
+                (isSwamped() ? endPause : report).schedule();
+            }
+        }
+    }
+}

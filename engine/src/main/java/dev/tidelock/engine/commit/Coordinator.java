@@ -1,0 +1,388 @@
+package dev.tidelock.engine.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.VoteTiming;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Phase 2 at the highest fragment that a run involves. It sends each fragment its share, gathers their votes, and logs
+ * the shortest prefix together with its own effects. Until then it has logged nothing, so it may always give up.
+ */
+public final class Coordinator {
+    private static final int STEPS_IN_FLIGHT = 16_384;
+    private static final long BYTES_IN_FLIGHT = 8L << 20;
+    /** Every hop pays for every round, so rounds on long routes are spaced, by a small part of the time that they take. */
+    private static final int LONG_ROUTE_HOPS = 8;
+
+    private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(75);
+    private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final Region region;
+    private final Context context;
+    private final Topology topology;
+    private final Relay relay;
+    private final Decisions decisions;
+    private final EarlyVotes earlyVotes;
+    private final Map<Long, Round> undecided = new LinkedHashMap<>();
+
+    /** Rounds that fell short. Their mirrors stay broken until the fragment has let go too, and offered afresh. */
+    private final Map<Long, Round> fallen = new LinkedHashMap<>();
+
+    private final List<Round> opened = new ArrayList<>(0);
+    /** This turn's rounds, by the fragments that their first step involved. */
+    private final Map<Set<Piece>, Round> openRounds = new HashMap<>();
+
+    private final Chore closeRounds;
+    private final Chore watch;
+    private boolean mayDecide;
+
+    /** It is spacing out its rounds, and so will probably send the next one within a few milliseconds. */
+    private boolean pausing;
+
+    private int stepsInFlight;
+    private long bytesInFlight;
+
+    Coordinator(Region region, Topology topology, Relay relay) {
+        this.region = region;
+        this.topology = topology;
+        this.relay = relay;
+        this.decisions = new Decisions(region, topology, relay, () -> pausing);
+        this.earlyVotes = new EarlyVotes(region, relay);
+        this.context = region.context;
+        this.closeRounds = new Chore(context.reporting::add, this::closeRounds);
+        this.watch = new Chore(context.timers.afterMillis(10), this::watch);
+    }
+
+    public boolean hasRoom() {
+        return !pausing && stepsInFlight < STEPS_IN_FLIGHT && bytesInFlight < BYTES_IN_FLIGHT;
+    }
+
+    /**
+     * Steps that depend on each other share a round if they can. Otherwise there is a round for each set of fragments,
+     * so that a silent one holds up nobody else. A round depends only on rounds with lower numbers.
+     */
+    public Round roundFor(Set<Piece> involved, long latestHolder, boolean onCredit) {
+        Round round = undecided.get(latestHolder);
+        if (round == null || !round.open) {
+            round = openRounds.get(involved);
+        }
+        if (round == null || !round.hasRoom(onCredit) || round.id.number() < latestHolder) {
+            round = open();
+            openRounds.put(involved, round);
+        }
+        return round;
+    }
+
+    public void addStep(Round round, List<Hold> holds) {
+        bytesInFlight -= round.bytes;
+        for (Hold hold : holds) {
+            LiveEnd end = hold.end();
+            if (end.isHeld() && end.lastRound != round.id.number()) {
+                round.predecessors.add(requireNonNull(undecided.get(end.lastRound)));
+            }
+            round.add(hold);
+        }
+        bytesInFlight += round.bytes;
+        round.steps++;
+        stepsInFlight++;
+    }
+
+    /** @param earlyTerm the participant's term if it has not saved its share yet, and otherwise 0 */
+    void vote(RoundId id, int participant, int prefix, long earlyTerm) {
+        Round round = isOwn(id) ? undecided.get(id.number()) : null;
+        Piece piece = topology.piece(participant);
+        if (round != null && piece != null && round.yetToVote.remove(piece)) {
+            piece.votes.voted(context.nowNanos - round.startNanos);
+            stopWaitingFor(round, piece);
+            cut(round, prefix);
+            if (earlyTerm > 0) {
+                round.earlyParticipants.put(piece, earlyTerm);
+                dropFencedVotes(round);
+            }
+        }
+    }
+
+    void acknowledge(RoundId id, int shard) {
+        decisions.acknowledge(id, shard);
+        Round round = isOwn(id) ? fallen.get(id.number()) : null;
+        Piece piece = topology.piece(shard);
+        if (round != null && piece != null) {
+            releaseFallen(round, piece);
+            if (round.shares.isEmpty()) {
+                fallen.remove(id.number());
+            }
+        }
+    }
+
+    /** A participant in doubt asks what became of a round. */
+    void answer(RoundId id, List<Integer> route) {
+        if (!mayYetCommit(id)) {
+            decisions.answer(id, route);
+        }
+    }
+
+    /** Answers a participant's new leader, and gives up the rounds that count on a vote which it will never hear of. */
+    void returnCopies(RoundId mark, long participantTerm, List<Integer> routeBack) {
+        if (mark.term() <= context.self.term()) {
+            earlyVotes.fence(routeBack.getLast(), participantTerm);
+            undecided.values().forEach(this::dropFencedVotes);
+            earlyVotes.returnCopies(mark, participantTerm, routeBack);
+        }
+    }
+
+    /** Takes up a commit that an earlier leader logged. */
+    void recover(Effect.Commit commit) {
+        context.count(Counter.RECOVERED_COMMITS);
+        decisions.keep(commit);
+    }
+
+    public void lose(Piece piece) {
+        undecided.values().stream()
+                .filter(round -> round.yetToVote.contains(piece))
+                .forEach(round -> cut(round, 0));
+    }
+
+    /** Something that a round may be waiting for has changed. */
+    public void reconsider() {
+        mayDecide = true;
+        region.schedule();
+    }
+
+    void giveUp() {
+        undecided.values().forEach(round -> cut(round, 0));
+        decideReadyRounds();
+    }
+
+    /** Rounds are taken in order, so that one pass carries a failure through all that depend on it. */
+    public void decideReadyRounds() {
+        if (!mayDecide) {
+            return;
+        }
+        mayDecide = false;
+        for (Iterator<Round> rounds = undecided.values().iterator(); rounds.hasNext(); ) {
+            Round round = rounds.next();
+            if (!round.open && isReady(round)) {
+                if (round.prefix > 0 && context.journal.isFull()) {
+                    reconsider();
+                    return;
+                }
+                rounds.remove();
+                decide(round);
+            }
+        }
+    }
+
+    private Round open() {
+        Round round = new Round(context.newRound(region.id), context.nowNanos);
+        undecided.put(round.id.number(), round);
+        opened.add(round);
+        context.count(Counter.ROUNDS);
+        closeRounds.schedule();
+        watch.schedule();
+        return round;
+    }
+
+    private boolean isReady(Round round) {
+        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom();
+        for (Round predecessor : round.predecessors) {
+            ready &= predecessor.decided;
+            if (predecessor.decided && predecessor.isCutShort() && round.prefix > 0) {
+                context.count(Counter.VOIDED_ROUNDS);
+                round.prefix = 0;
+            }
+        }
+        return ready || round.prefix == 0;
+    }
+
+    private void decide(Round round) {
+        round.decided = true;
+        round.predecessors.clear();
+        round.yetToVote.forEach(piece -> stopWaitingFor(round, piece));
+        stepsInFlight -= round.steps;
+        bytesInFlight -= round.bytes;
+        releaseRoom(round);
+        int committedHolds = commitSteps(round);
+        decisions.announce(
+                round.id,
+                round.prefix,
+                round.shares.keySet().stream().map(piece -> piece.route).toList());
+        if (round.prefix > 0) {
+            earlyVotes.saveCopies(round, round.holds.subList(0, committedHolds));
+        }
+        round.holds.subList(0, committedHolds).clear();
+        if (round.isCutShort()) {
+            context.count(round.prefix == 0 ? Counter.ABORTED_ROUNDS : Counter.SHORT_PREFIXES);
+            fall(round);
+        }
+    }
+
+    /** Commits the prefix, cutting it where a reserved take has gone meanwhile. Returns how many holds that used. */
+    private int commitSteps(Round round) {
+        int first = 0;
+        for (int place = 0; place < Math.min(round.prefix, round.steps); place++) {
+            int past = first;
+            while (past < round.holds.size() && round.holds.get(past).step() == place) {
+                past++;
+            }
+            if (!commitStep(round.id, round.holds.subList(first, past))) {
+                round.prefix = place;
+                break;
+            }
+            first = past;
+        }
+        return first;
+    }
+
+    private boolean commitStep(RoundId round, List<Hold> holds) {
+        for (Hold hold : holds) {
+            if (hold.role() == Hold.Role.ROOM && !((OwnEnd) hold.end()).hasRoomFor(round)) {
+                return false;
+            }
+        }
+        for (Hold hold : holds) {
+            LiveEnd end = hold.end();
+            if (hold.role() == Hold.Role.ROOM) {
+                OwnEnd sink = (OwnEnd) end;
+                sink.fire(sink.sink(hold.step(), hold.stepId(), hold.value()));
+                continue;
+            }
+            if (hold.role() == Hold.Role.USE) {
+                end.commit(hold);
+            }
+            end.release(hold, true);
+        }
+        region.stepHappened(holds);
+        return true;
+    }
+
+    private void fall(Round round) {
+        round.holds.removeIf(hold -> hold.role() == Hold.Role.ROOM);
+        round.holds.forEach(hold -> hold.end().broken = true);
+        releaseFallen(round, region.own);
+        if (!round.shares.isEmpty()) {
+            fallen.put(round.id.number(), round);
+            topology.noteShortRound();
+        }
+    }
+
+    /** A fragment acknowledges every copy of a decision, but its holds must be let go only once. */
+    private static void releaseFallen(Round round, Piece piece) {
+        if (round.shares.remove(piece) == null && !piece.isOwn()) {
+            return;
+        }
+        round.holds.stream()
+                .filter(hold -> hold.end().piece == piece)
+                .forEach(hold -> hold.end().release(hold, false));
+    }
+
+    private static void releaseRoom(Round round) {
+        if (round.reservesRoom) {
+            round.reservesRoom = false;
+            for (Hold hold : round.holds) {
+                if (hold.role() == Hold.Role.ROOM) {
+                    hold.end().release(hold, true);
+                }
+            }
+        }
+    }
+
+    private void dropFencedVotes(Round round) {
+        round.earlyParticipants.forEach((piece, term) -> {
+            if (earlyVotes.isFenced(piece.shard(), term)) {
+                context.count(Counter.FENCED_VOTES);
+                cut(round, 0);
+            }
+        });
+    }
+
+    private void cut(Round round, int prefix) {
+        round.prefix = Math.min(round.prefix, prefix);
+        reconsider();
+    }
+
+    private void closeRounds() {
+        openRounds.clear();
+        int hops = 0;
+        for (Round round : opened) {
+            relay.forward(round.close());
+            if (round.shares.isEmpty()) {
+                reconsider();
+            }
+            for (Piece piece : round.yetToVote) {
+                hops = Math.max(hops, piece.route.size() - 1);
+            }
+        }
+        opened.clear();
+        if (hops >= LONG_ROUTE_HOPS) {
+            pausing = true;
+            context.timers.after(hops * PAUSE_NANOS_PER_HOP, () -> {
+                pausing = false;
+                region.schedule();
+            });
+        }
+    }
+
+    private void watch() {
+        for (Round round : undecided.values()) {
+            long ageNanos = context.nowNanos - round.startNanos;
+            if (ageNanos > ROOM_WAIT_NANOS && !round.expectedRoom.isEmpty()) {
+                round.expectedRoom.clear();
+                reconsider();
+            }
+            if (VoteTiming.isHopeless(ageNanos)) {
+                cut(round, 0);
+            } else if (round.reservesRoom && round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
+                context.count(Counter.OVERDUE_ROUNDS);
+                round.overdue = true;
+                round.yetToVote.forEach(piece -> piece.votes.roundOverdue());
+                releaseRoom(round);
+            }
+        }
+        for (Round round : List.copyOf(fallen.values())) {
+            if (VoteTiming.isHopeless(context.nowNanos - round.startNanos)) {
+                fallen.remove(round.id.number());
+                List.copyOf(round.shares.keySet()).forEach(piece -> releaseFallen(round, piece));
+            }
+        }
+        if (!undecided.isEmpty() || !fallen.isEmpty()) {
+            watch.schedule();
+        }
+    }
+
+    private static void stopWaitingFor(Round round, Piece piece) {
+        if (round.overdue) {
+            piece.votes.overdueRoundEnded();
+            if (!piece.votes.isPassedOver()) {
+                piece.ends.forEach(LiveEnd::changed);
+            }
+        }
+    }
+
+    private boolean isOwn(RoundId id) {
+        return Chain.of(id).equals(context.self);
+    }
+
+    /** Whether the round may yet be committed by this leader or a later one. */
+    private boolean mayYetCommit(RoundId id) {
+        return id.term() > context.self.term() || (isOwn(id) && undecided.containsKey(id.number()));
+    }
+}

@@ -1,0 +1,116 @@
+package dev.tidelock.engine.commit;
+
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Makes a coordinator's decisions known. A commit is sent only once it is logged, and is kept and sent again until every
+ * fragment has logged it. An abort has no record: it is the answer for any round that is neither kept nor open.
+ */
+final class Decisions {
+    private static final class Kept {
+        final int prefix;
+
+        /** The routes to the fragments that have not acknowledged, by their shards. */
+        final Map<Integer, List<Integer>> routes = new TreeMap<>();
+
+        boolean saved;
+
+        /** Whether a whole period of repeats has passed since it was sent. */
+        boolean old;
+
+        Kept(Effect.Commit commit) {
+            prefix = commit.prefix();
+            commit.routes().forEach(route -> routes.put(route.getLast(), route));
+        }
+    }
+
+    private final Region region;
+    private final Context context;
+    private final Topology topology;
+    private final Relay relay;
+    private final BooleanSupplier roundComesSoon;
+    private final Map<RoundId, Kept> kept = new LinkedHashMap<>();
+    private final Chore repeat;
+
+    Decisions(Region region, Topology topology, Relay relay, BooleanSupplier roundComesSoon) {
+        this.region = region;
+        this.topology = topology;
+        this.relay = relay;
+        this.roundComesSoon = roundComesSoon;
+        this.context = region.context;
+        this.repeat = new Chore(context.timers.afterMillis(200), this::repeat);
+    }
+
+    void announce(RoundId round, int prefix, List<List<Integer>> routes) {
+        if (prefix == 0 || routes.isEmpty()) {
+            routes.forEach(route -> tell(round, route, 0));
+        } else {
+            Effect.Commit commit = new Effect.Commit(round, prefix, routes);
+            region.part.write(commit);
+            keep(commit);
+        }
+    }
+
+    void keep(Effect.Commit commit) {
+        Kept entry = new Kept(commit);
+        kept.put(commit.round(), entry);
+        context.afterCommit(() -> {
+            entry.saved = true;
+            send(commit.round(), entry);
+        });
+        repeat.schedule();
+    }
+
+    void acknowledge(RoundId round, int shard) {
+        Kept entry = kept.get(round);
+        if (entry != null && entry.routes.remove(shard) != null && entry.routes.isEmpty()) {
+            kept.remove(round);
+            region.part.write(new Effect.Settle(round));
+        }
+    }
+
+    /** The answer waits for a commit, or a deposed leader could abort what its successor has decided. */
+    void answer(RoundId round, List<Integer> route) {
+        Kept entry = kept.get(round);
+        int prefix = entry == null ? 0 : entry.prefix;
+        context.afterCommit(() -> tell(round, route, prefix));
+    }
+
+    private void repeat() {
+        kept.forEach((round, entry) -> {
+            if (entry.old) {
+                entry.routes.replaceAll((shard, route) -> {
+                    Piece piece = topology.piece(shard);
+                    return piece == null ? route : piece.route;
+                });
+                send(round, entry);
+            }
+            entry.old = entry.saved;
+        });
+        if (!kept.isEmpty() && region.part.isAlive()) {
+            repeat.schedule();
+        }
+    }
+
+    private void send(RoundId round, Kept entry) {
+        entry.routes.values().forEach(route -> tell(round, route, entry.prefix));
+    }
+
+    private void tell(RoundId round, List<Integer> route, int prefix) {
+        relay.send(
+                Wire.notice(Messages.Notice.Kind.DECISION, round, route, prefix).build(),
+                roundComesSoon.getAsBoolean());
+    }
+}

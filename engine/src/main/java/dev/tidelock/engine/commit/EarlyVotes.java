@@ -1,0 +1,74 @@
+package dev.tidelock.engine.commit;
+
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RecordWriter;
+import dev.tidelock.engine.store.RoundId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A coordinator's side of {@link Pledges}: it saves the shares that their participants may not have, and gives them back. */
+final class EarlyVotes {
+    private static final Comparator<Effect.PrepareCopy> IN_ORDER = Comparator.<Effect.PrepareCopy>comparingLong(
+                    copy -> copy.round().term())
+            .thenComparingLong(copy -> copy.round().number());
+
+    private final Region region;
+    private final Relay relay;
+
+    /** By shard, the latest term that has asked for copies. A pledge is to this term alone, so this need not be saved. */
+    private final Map<Integer, Long> fences = new HashMap<>(0);
+
+    EarlyVotes(Region region, Relay relay) {
+        this.relay = relay;
+        this.region = region;
+    }
+
+    void fence(int shard, long participantTerm) {
+        fences.merge(shard, participantTerm, Math::max);
+    }
+
+    /** Whether the participant's successor has been told all that it is bound by. */
+    boolean isFenced(int shard, long participantTerm) {
+        return participantTerm < fences.getOrDefault(shard, 0L);
+    }
+
+    /** To be called after the round's commit is written, so that both are in one record. */
+    void saveCopies(Round round, List<Hold> committed) {
+        for (Piece piece : round.earlyParticipants.keySet()) {
+            List<Effect.SavedHold> holds = new ArrayList<>();
+            for (Hold hold : committed) {
+                if (hold.end().piece == piece) {
+                    holds.add(new Effect.SavedHold(hold.step(), hold.index(), false, hold.effect(hold.end().index)));
+                }
+            }
+            region.part.write(new Effect.PrepareCopy(round.id, piece.shard(), holds));
+        }
+    }
+
+    /** The answer waits for a commit, or a deposed leader could leave out what its successor has decided. */
+    void returnCopies(RoundId mark, long participantTerm, List<Integer> routeBack) {
+        int participant = routeBack.getLast();
+
+        RecordWriter copies = new RecordWriter();
+        region.part.store.prepareCopies().stream()
+                .filter(copy -> copy.round().region() == region.id
+                        && copy.shard() == participant
+                        && copy.round().isAfter(mark))
+                .sorted(IN_ORDER)
+                .forEach(copies::write);
+        Messages.Notice answer = Wire.notice(Messages.Notice.Kind.COPIES, mark)
+                .setParticipantTerm(participantTerm)
+                .setCopies(copies.finish())
+                .addAllRoute(routeBack)
+                .build();
+        region.context.afterCommit(() -> relay.forward(answer));
+    }
+}

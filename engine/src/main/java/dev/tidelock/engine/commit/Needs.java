@@ -1,0 +1,82 @@
+package dev.tidelock.engine.commit;
+
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what one round needs of this fragment against its real state. Safety rests on this, never on offers. */
+final class Needs {
+    private final Region region;
+    private final RoundId round;
+    private final Chain chain;
+    private final List<Messages.Item> items;
+    private final @Nullable Value[] values;
+
+    Needs(Region region, RoundId round, List<Messages.Item> items) {
+        this.region = region;
+        this.round = round;
+        this.chain = Chain.of(round);
+        this.items = items;
+        this.values = new Value[items.size()];
+    }
+
+    /** The hold that meets the need, or null if none can. A need never waits, so rounds cannot deadlock. */
+    @Nullable
+    Hold meet(Messages.Need need) {
+        OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());
+        Hold hold = end.admits(chain) && followsLastHolder(end, need) ? hold(end, need) : null;
+        if (hold == null) {
+            end.contentUnreported = true;
+            region.report(end);
+        }
+        return hold;
+    }
+
+    /** The coordinator must know whom the round follows, or it would not void it if that one fails. */
+    private boolean followsLastHolder(OwnEnd end, Messages.Need need) {
+        return !end.isHeld() || end.lastRound == round.number() || end.lastRound == need.getAfter();
+    }
+
+    private @Nullable Hold hold(OwnEnd end, Messages.Need need) {
+        int step = need.getStep();
+        long stepId = need.getStepId();
+        if (need.getReason()) {
+            boolean holds = end.isCertain() && end.digest() == need.getExpected();
+            return holds ? Hold.of(end, Hold.Role.REASON, step, stepId, null) : null;
+        }
+        if (end.kind() == End.Kind.CELL) {
+            return end.digest() == need.getExpected() ? Hold.use(end, null, step, stepId, value(need), null) : null;
+        }
+        if (end.definition.lossy()) {
+            return end.sink(step, stepId, value(need));
+        }
+        Lane lane = end.lane(need.getLane());
+        if (lane == null || !lane.isFree() || lane.cursor != need.getIndex()) {
+            return null;
+        }
+        if (end.kind().sink()) {
+            return Hold.use(end, lane, step, stepId, value(need), null);
+        }
+        Value item = lane.item(lane.cursor);
+        String refusal = need.hasRefusal() ? need.getRefusal() : null;
+        return item.fingerprint() == need.getExpected() ? Hold.use(end, lane, step, stepId, item, refusal) : null;
+    }
+
+    /** One object for each item, so that the log has it once however many ends get it. */
+    private @Nullable Value value(Messages.Need need) {
+        int index = need.getItem() - 1;
+        if (index >= 0 && values[index] == null) {
+            values[index] = Wire.value(items.get(index));
+        }
+        return index < 0 ? null : values[index];
+    }
+}

@@ -1,0 +1,280 @@
+package dev.tidelock.engine.commit;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.port.ClientLane;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Phase 2 at a fragment below the coordinator. It tries its share of a run on its real state, holds and logs the longest
+ * prefix that it can do, and then votes. From there on it is in doubt, and only the coordinator can release it.
+ */
+final class Participant {
+    private static final class Prepared {
+        final Effect.Prepare record;
+        final List<Hold> holds = new ArrayList<>();
+
+        /** Earlier rounds that hold some of the same ends. Their steps must be applied first. */
+        final Set<RoundId> predecessors = new HashSet<>();
+
+        /** Once it has, either this shard has saved the share or the coordinator will with its commit. */
+        boolean voted;
+
+        boolean inherited;
+
+        /** Whether a whole period of asking has passed since it voted. */
+        boolean old;
+
+        /** Once the decision is known: the prefix, and the way back to the coordinator. */
+        int prefix;
+
+        @Nullable
+        List<Integer> decisionRoute;
+
+        Prepared(Effect.Prepare record) {
+            this.record = record;
+        }
+    }
+
+    final Pledges pledges;
+
+    private final Region region;
+    private final Context context;
+    private final Relay relay;
+    private final Map<RoundId, Prepared> inDoubt = new LinkedHashMap<>();
+
+    /** By the coordinator's shard. */
+    private final Map<Integer, PledgeRecovery> recoveries = new TreeMap<>();
+
+    private final Chore ask;
+    private final Chore askNow;
+    private int waitingForPredecessors;
+
+    Participant(Region region, Relay relay) {
+        this.relay = relay;
+        this.region = region;
+        this.context = region.context;
+        this.pledges = new Pledges(region);
+        this.ask = new Chore(context.timers.afterMillis(100), this::ask);
+        this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
+    }
+
+    /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
+    void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items, boolean votesLast) {
+        if (!region.part.store.isAboveMark(round)) {
+            return;
+        }
+        Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
+        int prefix = recoveries.containsKey(round.shard())
+                ? 0
+                : holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
+        if (share.holds.isEmpty()) {
+            vote(share, prefix, 0, votesLast);
+            return;
+        }
+        context.count(Counter.PREPARES);
+        region.part.write(share.record);
+        inDoubt.put(round, share);
+        ask.schedule();
+        if (pledges.admit(round, share.record.route(), share.holds)) {
+            context.count(Counter.EARLY_VOTES);
+            vote(share, prefix, context.self.term(), votesLast);
+        } else {
+            context.afterCommit(() -> vote(share, prefix, 0, votesLast));
+        }
+    }
+
+    /** Takes up the holds of a share that an earlier leader prepared. */
+    void recover(Effect.Prepare record) {
+        context.count(Counter.RECOVERED_PREPARES);
+        Prepared share = new Prepared(record);
+        share.voted = true;
+        share.old = true;
+        share.inherited = true;
+        for (Effect.SavedHold held : record.holds()) {
+            Effect.Use use = held.use();
+            OwnEnd end = region.storedEnd(use.end());
+            Lane lane = held.reason() ? null : end.lane(use.lane());
+            if (lane instanceof ClientLane client) {
+                client.inherit(held.index(), use.fingerprint());
+            }
+            // A gap means that a round before this one was aborted, and so will this one be.
+            end.broken |= lane != null && lane.cursor != held.index();
+            Hold.Role role = held.reason() ? Hold.Role.REASON : Hold.Role.USE;
+            acquire(
+                    share,
+                    new Hold(end, role, lane, held.index(), held.step(), use.step(), use.value(), use.refusal()));
+        }
+        inDoubt.put(record.round(), share);
+        ask.schedule();
+    }
+
+    /** Takes up a pledge that an earlier leader made. */
+    void recover(Effect.Pledge pledge) {
+        recoveries
+                .computeIfAbsent(pledge.round().shard(), _ -> new PledgeRecovery(region, relay, pledge))
+                .add(pledge);
+        ask.schedule();
+    }
+
+    /** A way to the coordinator may have opened. What is in doubt serves nobody, so it is not left until the next period. */
+    void noteNewWay() {
+        if (isInDoubt()) {
+            askNow.schedule();
+        }
+    }
+
+    /** An answer to an earlier term may lack what that term's successor went on to vote for. */
+    void copiesReturned(int coordinator, long participantTerm, ByteString copies) {
+        PledgeRecovery recovery = participantTerm == context.self.term() ? recoveries.remove(coordinator) : null;
+        if (recovery != null) {
+            recovery.finish(copies);
+        }
+    }
+
+    void decided(RoundId round, int prefix, List<Integer> routeBack) {
+        Prepared share = inDoubt.get(round);
+        if (share == null) {
+            // The coordinator forgets its copy of a share once that is acknowledged.
+            if (prefix == 0 || !recoveries.containsKey(round.shard())) {
+                acknowledge(round, prefix, routeBack);
+            }
+        } else if (share.decisionRoute == null) {
+            share.prefix = prefix;
+            share.decisionRoute = routeBack;
+            if (!tryToResolve(share)) {
+                context.count(Counter.COMMITS_OUT_OF_ORDER);
+                waitingForPredecessors++;
+            } else if (waitingForPredecessors > 0) {
+                for (Prepared later : List.copyOf(inDoubt.values())) {
+                    waitingForPredecessors -= tryToResolve(later) ? 1 : 0;
+                }
+            }
+        } else {
+            share.decisionRoute = routeBack;
+        }
+    }
+
+    private void vote(Prepared share, int prefix, long earlyTerm, boolean votesLast) {
+        share.voted = true;
+        relay.send(
+                Wire.notice(
+                                Messages.Notice.Kind.VOTE,
+                                share.record.round(),
+                                share.record.route().reversed(),
+                                prefix)
+                        .setParticipantTerm(earlyTerm)
+                        .build(),
+                !votesLast);
+    }
+
+    private int holdLongestPrefix(Prepared share, Needs needs, List<Messages.Need> wanted) {
+        List<Hold> step = new ArrayList<>();
+        for (int next = 0; next < wanted.size(); next++) {
+            Messages.Need need = wanted.get(next);
+            Hold hold = needs.meet(need);
+            if (hold == null) {
+                return need.getStep();
+            }
+            step.add(hold);
+            // A step is judged whole, on the state before it.
+            if (next + 1 == wanted.size() || wanted.get(next + 1).getStep() != need.getStep()) {
+                for (Hold met : step) {
+                    Effect.Use use = ((OwnEnd) met.end()).effect(met);
+                    share.record
+                            .holds()
+                            .add(new Effect.SavedHold(met.step(), met.index(), met.role() == Hold.Role.REASON, use));
+                    acquire(share, met);
+                }
+                step.clear();
+            }
+        }
+        return Round.WHOLE;
+    }
+
+    private static void acquire(Prepared share, Hold hold) {
+        RoundId round = share.record.round();
+        LiveEnd end = hold.end();
+        if (end.isHeld() && end.lastRound != round.number()) {
+            share.predecessors.add(round.sibling(end.lastRound));
+        }
+        share.holds.add(hold);
+        end.acquire(hold, Chain.of(round), round.number());
+    }
+
+    private boolean tryToResolve(Prepared share) {
+        List<Integer> routeBack = share.decisionRoute;
+        if (routeBack == null
+                || (share.prefix > 0 && share.predecessors.stream().anyMatch(inDoubt::containsKey))) {
+            return false;
+        }
+        RoundId round = share.record.round();
+        inDoubt.remove(round);
+        region.part.write(new Effect.Resolve(round, share.prefix));
+        for (int index = 0; index < share.holds.size(); index++) {
+            Hold hold = share.holds.get(index);
+            boolean happened = hold.step() < share.prefix;
+            if (happened && hold.role() == Hold.Role.USE) {
+                // The decision and the share are both saved, so the answer can go at once.
+                ((OwnEnd) hold.end())
+                        .applied(hold, share.record.holds().get(index).use(), share.voted);
+            }
+            hold.end().release(hold, happened);
+        }
+        region.part.noteActivity();
+        acknowledge(round, share.prefix, routeBack);
+        if (share.inherited) {
+            recoveries.values().forEach(PledgeRecovery::askIfReady);
+        }
+        return true;
+    }
+
+    private void acknowledge(RoundId round, int prefix, List<Integer> routeBack) {
+        context.afterCommit(
+                prefix != Round.WHOLE,
+                () -> relay.forward(Wire.notice(Messages.Notice.Kind.ACKNOWLEDGEMENT, round, routeBack, prefix)
+                        .build()));
+    }
+
+    private void ask() {
+        askAbout(share -> share.old);
+        inDoubt.values().forEach(share -> share.old = share.voted);
+        if (isInDoubt() && region.part.isAlive()) {
+            ask.schedule();
+        }
+    }
+
+    private void askAbout(Predicate<Prepared> due) {
+        recoveries.values().forEach(PledgeRecovery::askIfReady);
+        inDoubt.forEach((round, share) -> {
+            if (due.test(share) && share.decisionRoute == null) {
+                context.count(Counter.QUESTIONS);
+                relay.askCoordinator(Wire.notice(Messages.Notice.Kind.QUESTION, round), share.record.route());
+            }
+        });
+    }
+
+    private boolean isInDoubt() {
+        return !(inDoubt.isEmpty() && recoveries.isEmpty());
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tidelock.engine.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.port.ClientLane;
+import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RecordReader;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Counter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Brings back from one coordinator the shares that an earlier leader of this shard voted for under its {@link Pledges}, and
+ * did not live to save. Until then the pledged ports are in doubt as a whole.
+ */
+final class PledgeRecovery {
+    private final Region region;
+    private final Relay relay;
+    private final List<Integer> route;
+
+    /** The coordinator's last round that the log has. No later one is prepared meanwhile, so all that were lost are above. */
+    private final RoundId mark;
+
+    private final List<PortEnd> ports = new ArrayList<>();
+
+    PledgeRecovery(Region region, Relay relay, Effect.Pledge first) {
+        this.relay = relay;
+        this.region = region;
+        this.route = first.route();
+        this.mark = requireNonNull(region.part.store.mark(first.round()));
+    }
+
+    void add(Effect.Pledge pledge) {
+        PortEnd port = (PortEnd) region.storedEnd(pledge.end());
+        port.recovering = true;
+        ports.add(port);
+    }
+
+    /** The shares that the log has came first, so they must be resolved first. */
+    void askIfReady() {
+        if (ports.stream().noneMatch(LiveEnd::isHeld)) {
+            region.context.count(Counter.PLEDGE_RECOVERIES);
+            relay.askCoordinator(
+                    Wire.notice(Messages.Notice.Kind.RECOVERY, mark).setParticipantTerm(region.context.self.term()),
+                    route);
+        }
+    }
+
+    /** Applies the coordinator's copies and ends the pledges, all in one record. */
+    void finish(ByteString copies) {
+        RecordReader.read(copies, effect -> apply((Effect.PrepareCopy) effect));
+        for (PortEnd port : ports) {
+            region.part.write(new Effect.Unpledge(port.store.index()));
+            port.recovering = false;
+            port.lanes().forEach(lane -> lane.sweep.schedule());
+            port.changed();
+        }
+        region.part.noteActivity();
+    }
+
+    private void apply(Effect.PrepareCopy copy) {
+        region.context.count(Counter.RECOVERED_COPIES);
+        region.part.write(new Effect.Mark(copy.round()));
+        for (Effect.SavedHold held : copy.holds()) {
+            Effect.Use use = held.use();
+            PortEnd port = (PortEnd) region.own.ends.get(use.end());
+            ClientLane lane = port.lane(use.lane());
+            // They differ only in a shard that an operator has recovered from an old copy.
+            if (lane != null && lane.position() == held.index()) {
+                lane.rejectOtherValue(held.index(), use.fingerprint());
+                Effect.Use own = new Effect.Use(
+                        port.store.index(), use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal());
+                region.part.write(own);
+                port.applied(
+                        new Hold(port, Hold.Role.USE, lane, held.index(), 0, use.step(), use.value(), use.refusal()),
+                        own,
+                        false);
+            }
+        }
+    }
+}

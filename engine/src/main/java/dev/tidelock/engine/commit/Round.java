@@ -1,0 +1,167 @@
+package dev.tidelock.engine.commit;
+
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A run of steps that this shard is to decide. It is open for more steps until the end of the turn. */
+public final class Round {
+    /** The prefix that is all of a run, however long. */
+    static final int WHOLE = Integer.MAX_VALUE;
+
+    private static final int MOST_STEPS = 4096;
+    /** A backlog goes as many small rounds, which cross the hops of a route side by side. */
+    private static final int MOST_BYTES = 64 << 10;
+
+    /** A round's effects on this shard's own ends all join one record. */
+    private static final int MOST_OWN_BYTES = 4 << 20;
+
+    final RoundId id;
+    final long startNanos;
+
+    /** In the order of their steps. */
+    final List<Hold> holds = new ArrayList<>();
+
+    /** Earlier rounds that hold some of the same ends. This one is void unless they commit in full. */
+    final Set<Round> predecessors = new LinkedHashSet<>();
+
+    final Map<Piece, Messages.Needs.Builder> shares = new LinkedHashMap<>();
+    final Set<Piece> yetToVote = new LinkedHashSet<>();
+
+    /** The fragments that voted before saving their shares, with the terms in which they did. */
+    final Map<Piece, Long> earlyParticipants = new LinkedHashMap<>(0);
+
+    public int steps;
+    long bytes;
+
+    /** The shortest prefix that anyone has voted for. */
+    int prefix = WHOLE;
+
+    boolean open = true;
+    boolean decided;
+    boolean reservesRoom;
+
+    /** How many places it needs at each sink that had none free when a step was planned. */
+    final Map<LiveEnd, Integer> expectedRoom = new HashMap<>(0);
+
+    /** It has given up its reservations, so that a silent participant keeps nobody else from a sink. */
+    boolean overdue;
+
+    private long ownBytes;
+    private @Nullable Value lastOwnValue;
+    private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
+    private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
+
+    Round(RoundId id, long startNanos) {
+        this.id = id;
+        this.startNanos = startNanos;
+    }
+
+    boolean hasRoom(boolean onCredit) {
+        return open
+                && steps < (onCredit ? LiveEnd.MOST_STEPS_ON_CREDIT : MOST_STEPS)
+                && bytes < MOST_BYTES
+                && ownBytes < MOST_OWN_BYTES;
+    }
+
+    /** Whether it should wait for places that it counted on. */
+    boolean lacksRoom() {
+        return expectedRoom.entrySet().stream().anyMatch(need -> need.getKey().free < need.getValue());
+    }
+
+    boolean isCutShort() {
+        return prefix < steps;
+    }
+
+    void add(Hold hold) {
+        LiveEnd end = hold.end();
+        if (!end.piece.isOwn()) {
+            shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
+                    .addNeeds(need(hold));
+        } else if (!end.kind().source()) {
+            countOwn(hold.value());
+        }
+        if (hold.role() == Hold.Role.ROOM) {
+            reservesRoom = true;
+            if (end.isOverbooked()) {
+                expectedRoom.put(end, 0);
+            }
+        }
+        holds.add(hold);
+        end.acquire(hold, Chain.of(id), id.number());
+    }
+
+    Messages.Prepare close() {
+        open = false;
+        if (!expectedRoom.isEmpty()) {
+            holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
+        }
+        yetToVote.addAll(shares.keySet());
+        Messages.Prepare.Builder prepare =
+                Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
+        shares.forEach((piece, needs) -> prepare.addShares(Messages.Share.newBuilder()
+                .addAllRoute(piece.route)
+                .setNeeds(needs.build().toByteString())));
+        // The round lives on until its decision, and the collector would copy all this meanwhile.
+        shares.values().forEach(Messages.Needs.Builder::clear);
+        cargo.clear();
+        return prepare.setRound(Wire.round(id)).build();
+    }
+
+    private Messages.Need need(Hold hold) {
+        LiveEnd end = hold.end();
+        Messages.Need.Builder need = Messages.Need.newBuilder()
+                .setStep(hold.step())
+                .setStepId(hold.stepId())
+                .setEnd(end.index)
+                .setAfter(end.lastRound);
+        if (hold.role() == Hold.Role.REASON) {
+            return need.setReason(true).setExpected(end.digest()).build();
+        }
+        Lane lane = hold.lane();
+        if (lane != null) {
+            need.setLane(lane.id).setIndex(hold.index());
+        }
+        if (hold.refusal() != null) {
+            need.setRefusal(hold.refusal());
+        }
+        Value value = hold.value();
+        if (end.kind().source()) {
+            return need.setExpected(LiveEnd.fingerprint(value)).build();
+        }
+        if (end.kind() == End.Kind.CELL) {
+            need.setExpected(end.digest());
+        }
+        return need.setItem(value == null ? 0 : itemNumbers.computeIfAbsent(value, this::addItem))
+                .build();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void countOwn(@Nullable Value value) {
+        if (value != null && value != lastOwnValue) {
+            lastOwnValue = value;
+            ownBytes += value.size();
+        }
+    }
+
+    private int addItem(Value value) {
+        bytes += value.size();
+        return cargo.addItems(Wire.item(value)).getItemsCount();
+    }
+}

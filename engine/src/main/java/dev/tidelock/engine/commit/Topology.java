@@ -1,0 +1,18 @@
+package dev.tidelock.engine.commit;
+
+import dev.tidelock.engine.end.Piece;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that the commit protocol has to do with the negotiation. A wrong answer here costs only progress. */
+public interface Topology {
+    /** The fragment at that shard, if it is in this one's subtree. */
+    @Nullable
+    Piece piece(int shard);
+
+    /** Shards from the root of the region's tree to this one. */
+    List<Integer> path();
+
+    /** A participant could not do all that it had offered. */
+    void noteShortRound();
+}

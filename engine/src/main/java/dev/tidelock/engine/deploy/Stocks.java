@@ -1,0 +1,166 @@
+package dev.tidelock.engine.deploy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Shipment;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.RecordReader;
+import dev.tidelock.engine.store.RecordWriter;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what a part's ends hold, and describes it for the next deployment of the connector. */
+public final class Stocks {
+    private record Key(End.Kind kind, String name) {}
+
+    private Stocks() {}
+
+    public static List<Stock> count(PartStore part) {
+        List<Stock> stocks = new ArrayList<>();
+        for (EndStore stored : part.ends()) {
+            End end = stored.end();
+            boolean counted = end.kind().port()
+                    ? !stored.ledgers().isEmpty()
+                    : end.kind() != End.Kind.PUSH && part.stage() != Stage.DISCARDED;
+            if (counted) {
+                stocks.add(new Stock(end.kind(), end.name(), stored.undelivered(), heapBytes(stored)));
+            }
+        }
+        part.orphans()
+                .forEach(kept -> stocks.add(new Stock(
+                        kept.kind(), kept.name(), kept.items(), kept.state().size())));
+        return stocks;
+    }
+
+    /** Null if a move asks for what the part does not have. */
+    public static @Nullable Shipment export(PartStore part, List<Move> moves) {
+        Map<Key, EndStore> ends = new HashMap<>();
+        part.ends()
+                .forEach(stored ->
+                        ends.put(new Key(stored.end().kind(), stored.end().name()), stored));
+        Map<Key, Effect.Orphan> orphans = new HashMap<>();
+        part.orphans().forEach(kept -> orphans.put(new Key(kept.kind(), kept.name()), kept));
+        Map<Integer, List<Iterable<Effect>>> runs = new LinkedHashMap<>();
+        RecordWriter scratch = new RecordWriter();
+        for (Move move : moves) {
+            EndStore stored = ends.get(new Key(move.kind(), move.name()));
+            Effect.Orphan orphan = orphans.get(new Key(move.kind(), move.name()));
+            List<Iterable<Effect>> run = runs.computeIfAbsent(move.end(), _ -> new ArrayList<>(1));
+            if (orphan != null) {
+                run.add(adopt(orphan, move.end()));
+            } else if (stored == null) {
+                return null;
+            } else if (move.kind() != End.Kind.POP) {
+                run.add(
+                        move.end() == Move.NO_END
+                                ? List.of(orphan(stored, scratch))
+                                : describe(stored, move.end(), scratch));
+            } else if (move.skip() + move.count() > stored.items().size()) {
+                return null;
+            } else {
+                run.add(items(stored.items(), move));
+            }
+        }
+        return new Packing(runs.values().stream().map(Iterables::concat).toList());
+    }
+
+    /** All that the ports hold, in the form in which a part with no ends keeps it. */
+    public static List<Effect.Orphan> orphans(PartStore part) {
+        List<Effect.Orphan> orphans = new ArrayList<>(part.orphans());
+        RecordWriter scratch = new RecordWriter();
+        part.ends().stream()
+                .filter(stored -> !stored.ledgers().isEmpty())
+                .forEach(stored -> orphans.add(orphan(stored, scratch)));
+        return orphans;
+    }
+
+    /** Ends every saved request. */
+    public static void withdraw(PartStore part, Consumer<Effect> out) {
+        part.ends().stream()
+                .flatMap(stored -> stored.ledgers().stream())
+                .flatMap(ledger -> ledger.savedRequests().stream())
+                .toList()
+                .forEach(saved ->
+                        out.accept(new Effect.Withdraw(saved.end(), saved.lane(), saved.firstSeq(), saved.lastSeq())));
+    }
+
+    /** Drops every item, and keeps the clients' marks and the outcomes of their puts. */
+    public static void discard(PartStore part, Consumer<Effect> out) {
+        for (EndStore stored : part.ends()) {
+            if (stored.end().kind() == End.Kind.TAKE) {
+                stored.ledgers()
+                        .forEach(ledger ->
+                                out.accept(new Effect.Done(stored.index(), ledger.lane(), ledger.nextSeq() - 1)));
+            } else if (stored.holdsValue()) {
+                out.accept(new Effect.Use(stored.index(), 0, 0, 0, null, null));
+            } else if (stored.items().size() > 0) {
+                out.accept(new Effect.Restart(stored.index(), stored.items().end()));
+            }
+        }
+    }
+
+    private static long heapBytes(EndStore stored) {
+        Value content = stored.content();
+        return (content == null ? 0 : content.heapBytes())
+                + stored.items().heapBytes()
+                + stored.ledgers().stream()
+                        .mapToLong(ledger -> ledger.client().length() + ledger.heapBytes())
+                        .sum();
+    }
+
+    /** There may be millions, so their effects are made only as they are written. */
+    private static Iterable<Effect> items(Items items, Move move) {
+        Value[] values = new Value[Math.toIntExact(move.count())];
+        Arrays.setAll(values, index -> items.at(items.start() + move.skip() + index));
+        return Iterables.concat(
+                move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
+                Lists.transform(Arrays.asList(values), value -> new Effect.Append(move.end(), value)));
+    }
+
+    /** A port or a cell, as if it were {@code end}. Outcomes keep their values as they are, since others may share them. */
+    private static List<Effect> describe(EndStore stored, int end, RecordWriter scratch) {
+        List<Effect> effects = new ArrayList<>();
+        stored.describe(0, effect -> {
+            if (effect instanceof Effect.Use use) {
+                effects.add(new Effect.Use(end, use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal()));
+            } else {
+                scratch.write(effect);
+                RecordReader.readInto(end, scratch.finish(), effects::add);
+            }
+        });
+        return effects;
+    }
+
+    /** Its saved requests are left out, or they would fire whenever the port came back. */
+    private static Effect.Orphan orphan(EndStore port, RecordWriter scratch) {
+        port.describe(0, effect -> {
+            if (!(effect instanceof Effect.Await)) {
+                scratch.write(effect);
+            }
+        });
+        return new Effect.Orphan(port.end().kind(), port.end().name(), port.undelivered(), scratch.finish());
+    }
+
+    private static List<Effect> adopt(Effect.Orphan orphan, int end) {
+        if (end == Move.NO_END) {
+            return List.of(orphan);
+        }
+        List<Effect> effects = new ArrayList<>();
+        RecordReader.readInto(end, orphan.state(), effects::add);
+        return effects;
+    }
+}

@@ -1,0 +1,2 @@
+/** Counts, packs and receives the contents that pass from one deployment to the next. */
+package dev.tidelock.engine.deploy;

@@ -1,0 +1,55 @@
+package dev.tidelock.engine.end;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one step needs of one end.
+ *
+ * @param lane null for a cell, for a reason, and where the lane is chosen later or elsewhere
+ * @param index in the lane
+ * @param step the place of the step in its run
+ * @param value what a source gives, a sink gets or a cell becomes
+ */
+public record Hold(
+        LiveEnd end,
+        Role role,
+        @Nullable Lane lane,
+        long index,
+        int step,
+        long stepId,
+        @Nullable Value value,
+        @Nullable String refusal) {
+    public enum Role {
+        /** The step uses the end, in the order of the holds. */
+        USE,
+        /** The step relies on the end's state, as a reason or to drop an item at it. */
+        REASON,
+        /** The step has reserved room at its coordinator's own sink. Whose room it is, is settled with the decision. */
+        ROOM
+    }
+
+    /** A use of the first free position of a lane, or of an end without lanes. */
+    public static Hold use(
+            LiveEnd end, @Nullable Lane lane, int step, long stepId, @Nullable Value value, @Nullable String refusal) {
+        return new Hold(end, Role.USE, lane, lane == null ? 0 : lane.cursor, step, stepId, value, refusal);
+    }
+
+    /** Its durable form, with that number for its end. Only what cannot be worked out again is in it. */
+    public Effect.Use effect(int endNumber) {
+        boolean source = end.kind().source();
+        return new Effect.Use(
+                endNumber,
+                lane == null ? 0 : lane.id,
+                stepId,
+                end.kind() == End.Kind.PUT ? LiveEnd.fingerprint(value) : 0,
+                !source && role == Role.USE ? value : null,
+                source ? refusal : null);
+    }
+
+    public static Hold of(LiveEnd end, Role role, int step, long stepId, @Nullable Value value) {
+        return new Hold(end, role, null, 0, step, stepId, value, null);
+    }
+}

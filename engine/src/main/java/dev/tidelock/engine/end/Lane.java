@@ -1,0 +1,115 @@
+package dev.tidelock.engine.end;
+
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A numbered queue at a source or sink: one client's operations, or a buffer's items or places.
+ *
+ * <pre>
+ *   settled | held by rounds | free | not there yet
+ *        position          cursor  limit
+ * </pre>
+ */
+public abstract class Lane {
+    public final LiveEnd end;
+    public final int id;
+    public long cursor = Long.MIN_VALUE;
+
+    // Kept by the end: the list of its lanes that have something free, longest waiting first.
+    public long since;
+
+    @Nullable
+    Lane previous;
+
+    @Nullable
+    Lane next;
+
+    private long free;
+    private long sinceBeforeHolds;
+
+    // Kept by the region's offers: the parent knows of the positions below this index.
+    public long offered = Long.MIN_VALUE;
+    public boolean unreported;
+    public boolean ageUnreported;
+
+    protected Lane(LiveEnd end, int id) {
+        this.end = end;
+        this.id = id;
+    }
+
+    public abstract long position();
+
+    public abstract long limit();
+
+    /** A source's item, from the position up to the limit. */
+    public abstract Value item(long index);
+
+    public boolean isFree() {
+        return free > 0;
+    }
+
+    public boolean isHeld() {
+        return cursor > position();
+    }
+
+    /** To be called after the position or the limit has moved. */
+    public void refresh() {
+        boolean wasFree = isFree();
+        recount();
+        if (wasFree != isFree()) {
+            if (wasFree) {
+                end.unlist(this);
+            } else {
+                end.list(this);
+            }
+            end.changed();
+        } else if (end.reserved > 0) {
+            end.changed();
+        }
+        end.region.report(this);
+    }
+
+    /** Its first free position has waited so long, partly before this leader knew of it. */
+    public void backdate(long waitedNanos) {
+        long earlier = end.region.context.ticket() - waitedNanos;
+        if (isFree() && earlier < since) {
+            end.unlist(this);
+            end.list(this, earlier);
+            ageUnreported = true;
+            end.region.report(this);
+            end.changed();
+        }
+    }
+
+    /** A step uses {@code index}, and the lane goes behind the others. */
+    void advancePast(long index) {
+        sinceBeforeHolds = isHeld() ? sinceBeforeHolds : since;
+        if (isFree()) {
+            end.unlist(this);
+        }
+        cursor = index + 1;
+        recount();
+        if (isFree()) {
+            end.list(this);
+        }
+    }
+
+    /** Frees what was held by rounds that came to nothing. The lane was not served, so it gets its place back. */
+    public void rewind() {
+        boolean wasHeld = isHeld();
+        cursor = position();
+        refresh();
+        if (wasHeld && isFree()) {
+            end.unlist(this);
+            end.list(this, sinceBeforeHolds);
+        }
+    }
+
+    private void recount() {
+        cursor = Math.max(cursor, position());
+        long nowFree = Math.max(0, limit() - cursor);
+        end.free += nowFree - free;
+        free = nowFree;
+    }
+}

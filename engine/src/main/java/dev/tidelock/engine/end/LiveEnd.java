@@ -1,0 +1,248 @@
+package dev.tidelock.engine.end;
+
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An end as a leader sees it, be it the leader's own or a mirror of one that was offered.
+ *
+ * <p>Rounds hold an end for one {@link Chain} at a time, each behind the one before. When one of them fails, those
+ * behind it must fail too, so the end is broken, and admits nobody, until the last has let go.
+ */
+public abstract class LiveEnd {
+    /** A round that waits for places must be short, or they could never all be free at once. */
+    public static final int MOST_STEPS_ON_CREDIT = 64;
+
+    public final End definition;
+    public final Region region;
+    public final Piece piece;
+
+    /** Its number in its fragment. */
+    public final int index;
+
+    /** Its number in the region's automaton, or -1 if that has not been built over it. */
+    public int viewIndex = -1;
+
+    /** When this leader last put it in a step. A lossy sink that always accepts has waited since then. */
+    public long servedTicket;
+
+    /** Free positions in all lanes, and how many of them the coordinator's open rounds count on. */
+    public long free;
+
+    public int reserved;
+
+    public int uses;
+    public int reasons;
+
+    /** Rounds that have relied on the end with hardly a break. Only a buffer starts it afresh. */
+    public int reasonRounds;
+
+    public boolean broken;
+
+    /** For a buffer's reading end: its items may come back to it within this shard. */
+    public boolean onRing;
+
+    public @Nullable Chain owner;
+
+    /** The number of the last round to hold the end. */
+    public long lastRound;
+
+    // Kept by the region's offers.
+    public final List<Lane> unreportedLanes = new ArrayList<>(0);
+    public boolean unreported;
+    public boolean busy;
+    public boolean offeredBlocked;
+    public boolean releaseIsAwaited;
+    public boolean contentUnreported;
+
+    public @Nullable Chain reportedOwner;
+
+    private final List<Lane> brokenLanes = new ArrayList<>(0);
+    private @Nullable Lane first;
+    private @Nullable Lane last;
+    private @Nullable Value heldContent;
+
+    protected LiveEnd(End definition, Region region, Piece piece, int index) {
+        this.definition = definition;
+        this.region = region;
+        this.piece = piece;
+        this.index = index;
+    }
+
+    public abstract Collection<? extends Lane> lanes();
+
+    /** A cell's content, whatever rounds in flight will make of it. */
+    public abstract @Nullable Value settledContent();
+
+    /** Whether no step may use the end, for a cause other than its lanes and its owner. */
+    public abstract boolean isBlocked();
+
+    /** Whether the end's state may serve as a reason for whichever chain is admitted. */
+    public abstract boolean isCertain();
+
+    /** The chain that holds the end, as far as is known here. */
+    public abstract @Nullable Chain knownOwner();
+
+    /** Applies a use that this shard has decided. Its lane has advanced past it. */
+    public abstract void commit(Hold use);
+
+    public End.Kind kind() {
+        return definition.kind();
+    }
+
+    /** The lane with something free that has waited longest. */
+    public @Nullable Lane first() {
+        return first;
+    }
+
+    public @Nullable Lane choice(int choice) {
+        Lane lane = first;
+        for (int skipped = 0; skipped < choice && lane != null; skipped++) {
+            lane = lane.next;
+        }
+        return lane;
+    }
+
+    public @Nullable Value content() {
+        return uses > 0 ? heldContent : settledContent();
+    }
+
+    public boolean isHeld() {
+        return uses + reasons > 0;
+    }
+
+    public boolean admits(Chain chain) {
+        Chain holder = knownOwner();
+        return (holder == null || holder.equals(chain)) && !isBlocked();
+    }
+
+    /** Whether rounds count on all the places that are free. */
+    public boolean isOverbooked() {
+        return free <= reserved && expectedRoom() > 0;
+    }
+
+    /** Places that are likely to be free by the time that a round begun now is decided. */
+    protected long expectedRoom() {
+        return 0;
+    }
+
+    public boolean isReadyFor(Chain chain) {
+        return (free + expectedRoom() > reserved || definition.lossy() || kind() == End.Kind.CELL) && admits(chain);
+    }
+
+    /** Sums up all that the automaton can read here, so that a fragment can check a reason that was read in a mirror. */
+    public long digest() {
+        if (kind() == End.Kind.CELL) {
+            return fingerprint(content());
+        }
+        long digest = 0;
+        for (Lane lane = first; lane != null; lane = lane.next) {
+            digest = kind().source() ? digest + lane.item(lane.cursor).fingerprint() : 1;
+        }
+        return digest;
+    }
+
+    public static long fingerprint(@Nullable Value value) {
+        return value == null ? 0 : value.fingerprint();
+    }
+
+    public void acquire(Hold hold, Chain chain, long round) {
+        owner = chain;
+        switch (hold.role()) {
+            case USE -> {
+                uses++;
+                lastRound = round;
+                heldContent = kind() == End.Kind.CELL ? hold.value() : null;
+                Lane lane = hold.lane();
+                if (lane != null) {
+                    lane.advancePast(hold.index());
+                }
+            }
+            case REASON -> {
+                reasonRounds += reasons++ == 0 || lastRound != round ? 1 : 0;
+                lastRound = round;
+            }
+            case ROOM -> reserved++;
+        }
+        holdsChanged();
+    }
+
+    /** Lets go of a hold. If its step happened, that has been applied already. */
+    public void release(Hold hold, boolean happened) {
+        switch (hold.role()) {
+            case USE -> uses--;
+            case REASON -> reasons--;
+            case ROOM -> reserved--;
+        }
+        if (!happened && hold.role() != Hold.Role.ROOM) {
+            broken = true;
+            if (hold.lane() != null) {
+                brokenLanes.add(hold.lane());
+            }
+        }
+        if (!isHeld()) {
+            owner = reserved == 0 ? null : owner;
+            if (broken) {
+                broken = false;
+                lastRound = 0;
+                contentUnreported = true;
+                brokenLanes.forEach(Lane::rewind);
+                brokenLanes.clear();
+            }
+        }
+        holdsChanged();
+        changed();
+    }
+
+    public void holdsChanged() {
+        region.report(this);
+    }
+
+    /** Tells the automaton and the parent that the end may be able to do something new. */
+    public void changed() {
+        region.wake(this);
+        region.report(this);
+    }
+
+    void list(Lane lane) {
+        list(lane, region.context.ticket());
+    }
+
+    void list(Lane lane, long since) {
+        lane.since = since;
+        lane.next = null;
+        lane.previous = last;
+        while (lane.previous != null && lane.previous.since > since) {
+            lane.next = lane.previous;
+            lane.previous = lane.previous.previous;
+        }
+        if (lane.previous == null) {
+            first = lane;
+        } else {
+            lane.previous.next = lane;
+        }
+        if (lane.next == null) {
+            last = lane;
+        } else {
+            lane.next.previous = lane;
+        }
+    }
+
+    void unlist(Lane lane) {
+        if (lane.previous == null) {
+            first = lane.next;
+        } else {
+            lane.previous.next = lane.next;
+        }
+        if (lane.next == null) {
+            last = lane.previous;
+        } else {
+            lane.next.previous = lane.previous;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tidelock.engine.end;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An end whose durable state is in this shard. Ports and buffers add their lanes. */
+public abstract class OwnEnd extends LiveEnd {
+    public final EndStore store;
+    public long flowed;
+
+    protected OwnEnd(EndStore store, Region region, int index) {
+        super(store.end(), region, region.own, index);
+        this.store = store;
+    }
+
+    @Override
+    public Collection<? extends Lane> lanes() {
+        return List.of();
+    }
+
+    public @Nullable Lane lane(int id) {
+        return null;
+    }
+
+    @Override
+    public @Nullable Value settledContent() {
+        return store.content();
+    }
+
+    @Override
+    public @Nullable Chain knownOwner() {
+        return owner;
+    }
+
+    @Override
+    public boolean isBlocked() {
+        return broken || !region.part.isRunning() || (definition.lossy() && first() == null && !isKnown());
+    }
+
+    @Override
+    public boolean isCertain() {
+        return uses == 0 && reserved == 0 && isKnown();
+    }
+
+    /** Whether the end is truly as it looks, and will stay so for a step that relies on it. */
+    protected boolean isKnown() {
+        return true;
+    }
+
+    /** Whether the end holds as many bytes as it may. */
+    public boolean isOverLimit() {
+        return false;
+    }
+
+    /** Whether a step that reserved room here can have it now. */
+    public boolean hasRoomFor(RoundId round) {
+        return first() != null && !broken && (owner == null || owner.equals(Chain.of(round)));
+    }
+
+    /** The hold with which a step gives this sink an item now: a lossy sink without room drops it. */
+    public Hold sink(int step, long stepId, @Nullable Value value) {
+        return first() == null
+                ? Hold.of(this, Hold.Role.REASON, step, stepId, value)
+                : Hold.use(this, first(), step, stepId, value, null);
+    }
+
+    public Effect.Use effect(Hold hold) {
+        return hold.effect(store.index());
+    }
+
+    /** Makes a use happen that was never held. */
+    public void fire(Hold use) {
+        Lane lane = use.lane();
+        if (lane != null) {
+            lane.advancePast(use.index());
+        }
+        commit(use);
+    }
+
+    @Override
+    public void commit(Hold use) {
+        Lane lane = use.lane();
+        checkState(lane == null || lane.position() == use.index(), "%s is used out of order", definition);
+        Effect.Use effect = effect(use);
+        region.part.write(effect);
+        applied(use, effect, false);
+    }
+
+    /**
+     * Follows up a use that the store has applied.
+     *
+     * @param durable whether it is saved already, so that answers need not wait for this turn's record
+     */
+    public void applied(Hold use, Effect.Use effect, boolean durable) {
+        flowed++;
+        contentUnreported = true;
+        region.report(this);
+        Lane lane = use.lane();
+        if (lane != null) {
+            lane.refresh();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tidelock.engine.end;
+
+import dev.tidelock.engine.TracedStep;
+import dev.tidelock.engine.link.Urgency;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.engine.turn.Journal;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import java.util.List;
+
+/**
+ * One shard's fragment of a synchronous region, as its ends and its protocols see it. Whoever assembles it passes on
+ * what the ends say, so that they need know nothing of either protocol.
+ */
+public abstract class Region {
+    public final LivePart part;
+    public final Context context;
+    public final int id;
+    public final boolean emptiesBuffers;
+    public final Piece own;
+
+    private final int firstEnd;
+    private final Chore run;
+
+    /** @param firstEnd the number of the fragment's first end within its part */
+    protected Region(LivePart part, Fragment fragment, int firstEnd) {
+        this.part = part;
+        this.context = part.context;
+        this.id = fragment.region();
+        this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
+        this.own = new Piece(fragment, List.of(fragment.shard()), null);
+        this.firstEnd = firstEnd;
+        this.run = new Chore(context.firing::add, this::run);
+    }
+
+    /** The end may be able to take part in a step that it could not before. */
+    protected abstract void wake(LiveEnd end);
+
+    /** What was last offered of the end may be out of date. */
+    public abstract void report(LiveEnd end);
+
+    protected abstract void report(Lane lane);
+
+    /** A sink has more or less room, for which a round may be waiting. */
+    public abstract void roomChanged();
+
+    /** Whether steps with other shards' ends are planned here. */
+    public abstract boolean coordinatesOthers();
+
+    /** Decides and plans what it can. */
+    protected abstract void run();
+
+    public void schedule() {
+        run.schedule();
+    }
+
+    /** One of this fragment's ends, by the number that the log has for it. */
+    public OwnEnd storedEnd(int number) {
+        return (OwnEnd) own.ends.get(number - firstEnd);
+    }
+
+    public boolean isResting() {
+        return part.isResting(run);
+    }
+
+    /** See {@link LivePart#noteStep}. */
+    public void stepPlanned(boolean servesPort, boolean advancesItem) {
+        part.noteStep(run, servesPort, advancesItem);
+    }
+
+    public void stepHappened(List<Hold> holds) {
+        long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
+        context.count(Counter.STEPS);
+        if (Journal.isNegotiated(stepId)) {
+            context.count(Counter.NEGOTIATED_STEPS);
+        }
+        if (!part.tracers.isEmpty() && !holds.isEmpty()) {
+            List<TracedStep.Use> uses = holds.stream()
+                    .filter(hold -> hold.role() != Hold.Role.REASON)
+                    .map(hold -> new TracedStep.Use(
+                            hold.end().kind(), hold.end().definition.name(), hold.value()))
+                    .toList();
+            TracedStep step = new TracedStep(stepId, Journal.isNegotiated(stepId), uses);
+            context.afterCommit(() -> List.copyOf(part.tracers).forEach(tracer -> tracer.accept(step)));
+        }
+    }
+
+    public void send(int neighbour, Messages.Message.Builder message) {
+        sendAlong(List.of(neighbour), message, Urgency.NOW);
+    }
+
+    public void sendAlong(List<Integer> way, Messages.Message.Builder message, Urgency urgency) {
+        context.links.sendAlong(
+                way, message.setDeployment(part.deployment()).setRegion(id).build(), urgency);
+    }
+}

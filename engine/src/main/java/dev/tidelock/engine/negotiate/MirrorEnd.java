@@ -1,0 +1,152 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Ring;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An end of another fragment, as its offers describe it. It may be stale, which costs only a short round. */
+final class MirrorEnd extends LiveEnd {
+    private final Map<Integer, MirrorLane> lanes = new LinkedHashMap<>();
+    private @Nullable Value content;
+    private @Nullable Chain offeredOwner;
+    private boolean blocked = true;
+    private boolean certain;
+
+    /**
+     * Rounds that began before this mirror did may still hold the end. Their coordinator has forgotten what they hold, so a
+     * round that it began now would fall short, and cross the route four times for nothing.
+     */
+    private boolean heldFromBefore = true;
+
+    /** When a lower coordinator last used the end, on the clock of {@code Context.ticket}. */
+    long busyTicket;
+
+    MirrorEnd(End definition, Region region, Piece piece, int index) {
+        super(definition, region, piece, index);
+    }
+
+    void update(Messages.EndOffer offer) {
+        blocked = offer.getBlocked();
+        certain = offer.getCertain();
+        offeredOwner = offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
+        heldFromBefore &= offeredOwner != null;
+        if (offer.getBusy()) {
+            busy = true;
+            busyTicket = region.context.ticket();
+        }
+        if (offer.getContentChanged()) {
+            content = offer.hasContent() ? Wire.value(offer.getContent()) : null;
+            contentUnreported = true;
+        }
+        for (Messages.LaneOffer laneOffer : offer.getLanesList()) {
+            MirrorLane lane =
+                    lanes.computeIfAbsent(laneOffer.getLane(), id -> new MirrorLane(id, laneOffer.getPosition()));
+            lane.update(laneOffer);
+            if (laneOffer.getLimit() == lane.cursor && laneOffer.getPosition() == lane.cursor) {
+                lanes.remove(lane.id);
+            }
+        }
+        changed();
+    }
+
+    /** Applies a use that this shard has committed, ahead of the offer that will say the same. */
+    @Override
+    public void commit(Hold use) {
+        if (use.lane() instanceof MirrorLane lane) {
+            lane.items.dropBefore(use.index() + 1);
+            lane.refresh();
+        } else if (kind() == End.Kind.CELL) {
+            content = use.value();
+        }
+    }
+
+    @Override
+    public Collection<? extends Lane> lanes() {
+        return lanes.values();
+    }
+
+    @Override
+    public @Nullable Value settledContent() {
+        return content;
+    }
+
+    @Override
+    public boolean isBlocked() {
+        return blocked || heldFromBefore || broken || piece.votes.isPassedOver();
+    }
+
+    @Override
+    public boolean isCertain() {
+        return certain && uses == 0;
+    }
+
+    @Override
+    public @Nullable Chain knownOwner() {
+        return offeredOwner == null ? owner : offeredOwner;
+    }
+
+    private final class MirrorLane extends Lane {
+        /** It starts at the position. A sink's stays empty. */
+        private final Ring<Value> items;
+
+        private long limit;
+
+        MirrorLane(int id, long position) {
+            super(MirrorEnd.this, id);
+            items = new Ring<>(position);
+        }
+
+        void update(Messages.LaneOffer offer) {
+            limit = offer.getLimit();
+            items.dropBefore(offer.getPosition());
+            long index = limit - offer.getItemsCount();
+            items.dropFrom(index);
+            offered = Math.min(offered, index);
+            for (Messages.Item item : offer.getItemsList()) {
+                if (index >= items.start()) {
+                    items.set(index, Wire.value(item));
+                }
+                index++;
+            }
+            refresh();
+            if (offer.getWaitedNanos() > 0) {
+                backdate(offer.getWaitedNanos());
+            }
+        }
+
+        /** A lane that was dropped meanwhile must not be heard of again, since another may have its id. */
+        @Override
+        public void rewind() {
+            if (lanes.get(id) == this) {
+                super.rewind();
+            }
+        }
+
+        @Override
+        public long position() {
+            return items.start();
+        }
+
+        @Override
+        public long limit() {
+            return Math.max(limit, position());
+        }
+
+        @Override
+        public Value item(long index) {
+            return items.at(index);
+        }
+    }
+}

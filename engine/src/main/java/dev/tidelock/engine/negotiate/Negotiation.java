@@ -1,0 +1,124 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.engine.commit.CommitProtocol;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.port.SavingPorts;
+import dev.tidelock.engine.proto.Messages;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers}, {@link Subtree} and {@link Claims} bring
+ * together what the fragments can do, and the {@link Planner} finds steps in it.
+ */
+public final class Negotiation {
+    final Region region;
+    final CommitProtocol commit;
+    final SavingPorts savingPorts;
+    final Tree tree;
+    final Subtree subtree;
+    final Offers offers;
+    final Claims claims;
+
+    private final Planner planner;
+    private @Nullable View view;
+
+    public Negotiation(Region region, CommitProtocol commit, SavingPorts savingPorts) {
+        this.region = region;
+        this.commit = commit;
+        this.savingPorts = savingPorts;
+        this.tree = new Tree(this, region.own.fragment);
+        this.subtree = new Subtree(this);
+        this.offers = new Offers(this);
+        this.claims = new Claims(this);
+        this.planner = new Planner(region, commit.coordinator);
+    }
+
+    public View view() {
+        if (view == null) {
+            view = new View(region.context.self, subtree.pieces());
+        }
+        return view;
+    }
+
+    void dropView() {
+        if (view != null) {
+            view.discard();
+            view = null;
+        }
+        region.schedule();
+    }
+
+    public void wake(LiveEnd end) {
+        if (view != null && end.viewIndex >= 0) {
+            view.automaton.wake(end.viewIndex);
+        }
+        region.schedule();
+    }
+
+    public void plan() {
+        if (region.part.isRunning() && !claims.isYielding() && planner.plan(view())) {
+            region.schedule();
+        }
+    }
+
+    public void report(LiveEnd end) {
+        offers.report(end);
+    }
+
+    public void report(Lane lane) {
+        offers.report(lane);
+    }
+
+    public void noteShortRound() {
+        claims.noteShortRound();
+    }
+
+    public boolean seesOthers() {
+        return subtree.pieces().size() > 1;
+    }
+
+    public @Nullable Piece piece(int shard) {
+        return subtree.piece(shard);
+    }
+
+    public List<Integer> path() {
+        return tree.path();
+    }
+
+    public Set<Integer> neighbours() {
+        return tree.neighbours();
+    }
+
+    public void greet(int neighbour) {
+        if (tree.neighbours().contains(neighbour)) {
+            tree.greet(neighbour);
+            commit.noteNewWay();
+        }
+    }
+
+    public void lose(int neighbour) {
+        tree.lose(neighbour);
+    }
+
+    public void receive(int neighbour, Messages.Message message) {
+        switch (message.getBodyCase()) {
+            case STANDING -> tree.receive(neighbour, message.getStanding());
+            case OFFER -> {
+                if (tree.isChild(neighbour)) {
+                    subtree.receive(neighbour, message.getOffer());
+                }
+            }
+            case CLAIM -> {
+                if (neighbour == tree.parent()) {
+                    claims.receive(message.getClaim());
+                }
+            }
+            default -> throw new IllegalArgumentException("not a message for a region: " + message.getBodyCase());
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.link.Urgency;
+import dev.tidelock.engine.link.Windows;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Tells the parent what the subtree can do: each fragment's sketch once, and after that what changes at its ends.
+ * Nothing here is logged, and an offer binds nobody.
+ */
+final class Offers {
+    private static final int ITEMS_PER_LANE = 4096;
+    private static final int AMPLE_ROOM = 32;
+    private static final long BYTES_PER_LANE = 4L << 20;
+
+    /** Further items go in further offers, since a link hears nothing while one message is on its way. */
+    private static final long BYTES_PER_OFFER = 2L << 20;
+
+    private final Negotiation negotiation;
+    private final Region region;
+    private final Chore send;
+    private final List<LiveEnd> unreported = new ArrayList<>(0);
+    private final List<Integer> withdrawn = new ArrayList<>(0);
+    private final List<Lane> cutShort = new ArrayList<>(0);
+    private long offerBytes;
+    private boolean complete;
+
+    /** Of the offer being made. One that may enable a step goes at once, and one that confirms what steps used can wait. */
+    private Urgency urgency = Urgency.NOW;
+
+    Offers(Negotiation negotiation) {
+        this.negotiation = negotiation;
+        this.region = negotiation.region;
+        this.send = new Chore(region.context.reporting::add, this::send);
+    }
+
+    /** There is a new parent, or none. */
+    void restart() {
+        complete = true;
+        negotiation.subtree.pieces().forEach(piece -> piece.offered = false);
+        send.schedule();
+    }
+
+    /** The tree has mended, and its coordinator can use no end until it hears that the rounds from before have let go. */
+    void noteNewPath() {
+        for (Piece piece : negotiation.subtree.pieces()) {
+            piece.ends.forEach(end -> end.releaseIsAwaited = end.knownOwner() != null);
+        }
+    }
+
+    void reportPieces() {
+        send.schedule();
+    }
+
+    void withdraw(Piece piece) {
+        if (piece.offered) {
+            piece.offered = false;
+            withdrawn.add(piece.shard());
+        }
+    }
+
+    void report(LiveEnd end) {
+        if (end.piece.offered && !end.unreported) {
+            end.unreported = true;
+            unreported.add(end);
+            send.schedule();
+        }
+    }
+
+    /** The lanes of a lossy sink are its own affair: it always accepts. */
+    void report(Lane lane) {
+        if (lane.end.piece.offered && !lane.unreported && !lane.end.definition.lossy()) {
+            lane.unreported = true;
+            lane.end.unreportedLanes.add(lane);
+            report(lane.end);
+        }
+    }
+
+    private void send() {
+        int parent = negotiation.tree.parent();
+        Messages.Offer.Builder offer =
+                Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
+        urgency = complete || !withdrawn.isEmpty() ? Urgency.NOW : Urgency.EVENTUALLY;
+        for (Piece piece : negotiation.subtree.pieces()) {
+            if (!piece.offered && parent != Tree.NO_PARENT) {
+                offer.addSketches(
+                        Messages.Sketch.newBuilder().addAllRoute(piece.route).setFragment(piece.sketch()));
+                reportWhole(piece);
+            }
+        }
+        for (LiveEnd end : unreported) {
+            if (end.piece.offered) {
+                offer.addEnds(describe(end));
+            }
+            end.unreportedLanes.forEach(lane -> lane.unreported = false);
+            end.unreportedLanes.clear();
+            end.unreported = false;
+        }
+        unreported.clear();
+        offerBytes = 0;
+        cutShort.forEach(this::report);
+        cutShort.clear();
+        withdrawn.clear();
+        complete = false;
+        if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
+            negotiation.tree.tell();
+            region.sendAlong(List.of(parent), Messages.Message.newBuilder().setOffer(offer), urgency);
+        }
+    }
+
+    private void reportWhole(Piece piece) {
+        piece.offered = true;
+        hurry(Urgency.NOW);
+        for (LiveEnd end : piece.ends) {
+            end.contentUnreported = true;
+            report(end);
+            for (Lane lane : end.lanes()) {
+                lane.offered = Long.MIN_VALUE;
+                lane.ageUnreported = lane.isFree();
+                if (lane.limit() > lane.position()) {
+                    report(lane);
+                }
+            }
+        }
+    }
+
+    private Messages.EndOffer.Builder describe(LiveEnd end) {
+        Messages.EndOffer.Builder offer = Messages.EndOffer.newBuilder()
+                .setShard(end.piece.shard())
+                .setEnd(end.index)
+                .setBlocked(end.isBlocked())
+                .setCertain(end.isCertain())
+                .setBusy(end.busy);
+        if (end.offeredBlocked != offer.getBlocked()) {
+            hurry(Urgency.NOW);
+        }
+        end.offeredBlocked = offer.getBlocked();
+        end.busy = false;
+        Chain owner = end.knownOwner();
+        // How far a coordinator has got with an end that it still holds matters to nobody else.
+        if (owner == null || !owner.equals(end.reportedOwner) || offer.getBusy() || end.reasons > 0) {
+            hurry(Urgency.SOON);
+        }
+        if (owner == null && end.releaseIsAwaited) {
+            end.releaseIsAwaited = false;
+            hurry(Urgency.NOW);
+        }
+        end.reportedOwner = owner;
+        if (owner != null) {
+            offer.setOwnerShard(owner.shard()).setOwnerTerm(owner.term());
+        }
+        if (end.kind() == End.Kind.CELL && end.contentUnreported) {
+            end.contentUnreported = false;
+            offer.setContentChanged(true);
+            hurry(Urgency.NOW);
+            Value content = end.settledContent();
+            if (content != null) {
+                offer.setContent(Wire.item(content));
+            }
+        }
+        end.unreportedLanes.sort(Comparator.comparingLong(lane -> lane.since));
+        end.unreportedLanes.forEach(lane -> offer.addLanes(describe(lane)));
+        return offer;
+    }
+
+    private Messages.LaneOffer.Builder describe(Lane lane) {
+        long position = lane.position();
+        long limit = Math.max(position, lane.limit());
+        Messages.LaneOffer.Builder offer =
+                Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
+        if (lane.ageUnreported && lane.isFree()) {
+            offer.setWaitedNanos(region.context.ticket() - lane.since);
+            hurry(Urgency.NOW);
+        }
+        lane.ageUnreported = false;
+        if (!lane.end.kind().source()) {
+            long known = Math.clamp(lane.offered, position, limit);
+            if (limit < lane.offered) {
+                hurry(Urgency.NOW);
+            } else if (limit > known) {
+                hurry(urgencyOfMoreRoom(lane.end, known - position, limit - position));
+            }
+            lane.offered = limit;
+            return offer.setLimit(limit);
+        }
+        long next = Math.clamp(lane.offered, position, limit);
+        while (next < Math.min(limit, position + ITEMS_PER_LANE)
+                && Windows.admits(next - position, lane.item(next), BYTES_PER_LANE)) {
+            if (offerBytes >= BYTES_PER_OFFER) {
+                cutShort.add(lane);
+                break;
+            }
+            Value item = lane.item(next++);
+            offerBytes += item.size();
+            offer.addItems(Wire.item(item));
+        }
+        if (offer.getItemsCount() > 0) {
+            hurry(Urgency.NOW);
+        }
+        lane.offered = next;
+        return offer.setLimit(next);
+    }
+
+    /** While the parent knows of plenty, the news may wait at its own fragment, but not again at each hop. */
+    private static Urgency urgencyOfMoreRoom(LiveEnd end, long knownRoom, long room) {
+        if (end.piece.isOwn()) {
+            return knownRoom < AMPLE_ROOM + room / 2 ? Urgency.NOW : Urgency.SOON;
+        }
+        return knownRoom < AMPLE_ROOM ? Urgency.NOW : Urgency.SHORTLY;
+    }
+
+    private void hurry(Urgency needed) {
+        urgency = urgency.atLeast(needed);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.automaton.Step;
+import dev.tidelock.engine.commit.Coordinator;
+import dev.tidelock.engine.commit.Round;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Turns the automaton's steps into effects. A step that needs only free ends of this shard fires at once; any other
+ * joins a round.
+ */
+final class Planner {
+    /** Steps before the other regions run. */
+    private static final int STEPS_AT_A_TIME = 256;
+
+    private final Region region;
+    private final Context context;
+    private final Coordinator coordinator;
+    private final Step step = new Step();
+    private final List<Hold> holds = new ArrayList<>();
+
+    Planner(Region region, Coordinator coordinator) {
+        this.coordinator = coordinator;
+        this.region = region;
+        this.context = region.context;
+    }
+
+    /** Returns whether it stopped with steps perhaps left. */
+    boolean plan(View view) {
+        for (int planned = 0; planned < STEPS_AT_A_TIME; planned++) {
+            if (!coordinator.hasRoom() || region.isResting() || !view.automaton.next(step)) {
+                return false;
+            }
+            boolean crossesCut = false;
+            boolean followsRound = false;
+            boolean servesPort = false;
+            boolean advancesItem = false;
+            for (int index = 0; index < step.uses() + step.reasons(); index++) {
+                LiveEnd end = end(view, index);
+                crossesCut |= !end.piece.isOwn();
+                followsRound |= end.isHeld() || end.isOverbooked();
+                if (index < step.uses()) {
+                    servesPort |= end.kind().port() && end.first() != null;
+                    advancesItem |= end.kind() == End.Kind.POP && !end.onRing;
+                    end.busy = true;
+                    end.servedTicket = context.ticket();
+                }
+            }
+            region.stepPlanned(servesPort, advancesItem);
+            if (crossesCut || followsRound) {
+                join(view, chooseRound(view), crossesCut);
+            } else {
+                fire(view);
+            }
+            if (context.journal.isFull()) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    private void fire(View view) {
+        long stepId = context.journal.newStepId(false);
+        // All holds are made before any is applied, since a step is judged on the state before it.
+        for (int use = 0; use < step.uses(); use++) {
+            holds.add(hold(view, use, 0, stepId, false));
+        }
+        for (Hold hold : holds) {
+            if (hold.role() == Hold.Role.USE) {
+                ((OwnEnd) hold.end()).fire(hold);
+            }
+        }
+        region.stepHappened(holds);
+        holds.clear();
+    }
+
+    private void join(View view, Round round, boolean crossesCut) {
+        long stepId = context.journal.newStepId(crossesCut);
+        for (int use = 0; use < step.uses(); use++) {
+            holds.add(hold(view, use, round.steps, stepId, true));
+        }
+        for (int reason = 0; reason < step.reasons(); reason++) {
+            holds.add(Hold.of(view.end(step.reason(reason)), Hold.Role.REASON, round.steps, stepId, null));
+        }
+        coordinator.addStep(round, holds);
+        holds.clear();
+    }
+
+    private Hold hold(View view, int use, int place, long stepId, boolean inRound) {
+        LiveEnd end = view.end(step.end(use));
+        Value value = step.value(use);
+        if (end.kind().sink() && end instanceof OwnEnd own) {
+            return inRound && !end.definition.lossy()
+                    ? Hold.of(end, Hold.Role.ROOM, place, stepId, value)
+                    : own.sink(place, stepId, value);
+        }
+        Lane lane = end.choice(end.kind().source() ? step.choice(use) : 0);
+        return Hold.use(end, lane, place, stepId, value, step.refusal());
+    }
+
+    private Round chooseRound(View view) {
+        Set<Piece> involved = new HashSet<>();
+        long latestHolder = 0;
+        boolean onCredit = false;
+        for (int index = 0; index < step.uses() + step.reasons(); index++) {
+            LiveEnd end = end(view, index);
+            involved.add(end.piece);
+            onCredit |= end.isOverbooked();
+            latestHolder = end.isHeld() ? Math.max(latestHolder, end.lastRound) : latestHolder;
+        }
+        return coordinator.roundFor(involved, latestHolder, onCredit);
+    }
+
+    /** The step's uses, and then its reasons. */
+    private LiveEnd end(View view, int index) {
+        return view.end(index < step.uses() ? step.end(index) : step.reason(index - step.uses()));
+    }
+}

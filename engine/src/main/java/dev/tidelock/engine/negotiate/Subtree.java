@@ -1,0 +1,104 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Json;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The fragments below this one, as its children offer them. */
+final class Subtree {
+    private final Negotiation negotiation;
+    private final Region region;
+
+    /** By child, then by shard. While a fragment moves in the tree, two children may offer it. */
+    private final Map<Integer, Map<Integer, Piece>> mirrors = new TreeMap<>();
+
+    private Map<Integer, Piece> pieces;
+
+    Subtree(Negotiation negotiation) {
+        this.negotiation = negotiation;
+        this.region = negotiation.region;
+        this.pieces = Map.of(region.own.shard(), region.own);
+    }
+
+    /** This fragment first, then one mirror of each fragment below it. */
+    Collection<Piece> pieces() {
+        return pieces.values();
+    }
+
+    @Nullable
+    Piece piece(int shard) {
+        return pieces.get(shard);
+    }
+
+    void receive(int child, Messages.Offer offer) {
+        Map<Integer, Piece> offered = mirrors.computeIfAbsent(child, absent -> new TreeMap<>());
+        if (offer.getComplete()) {
+            offered.clear();
+        }
+        offer.getWithdrawnShardsList().forEach(offered::remove);
+        for (Messages.Sketch sketch : offer.getSketchesList()) {
+            // While the tree is mending, an offer can come back to where it has been.
+            if (!sketch.getRouteList().contains(region.own.shard())) {
+                Piece mirror = mirror(sketch);
+                offered.put(mirror.shard(), mirror);
+            }
+        }
+        if (offer.getComplete() || offer.getWithdrawnShardsCount() + offer.getSketchesCount() > 0) {
+            choosePieces();
+        }
+        for (Messages.EndOffer end : offer.getEndsList()) {
+            Piece mirror = offered.get(end.getShard());
+            if (mirror != null) {
+                if (end.getBusy()) {
+                    negotiation.claims.noteBusy();
+                }
+                ((MirrorEnd) mirror.ends.get(end.getEnd())).update(end);
+            }
+        }
+        region.part.noteActivity();
+    }
+
+    void forget(int child) {
+        if (mirrors.remove(child) != null) {
+            choosePieces();
+        }
+    }
+
+    private Piece mirror(Messages.Sketch sketch) {
+        List<Integer> route = new ArrayList<>(region.own.route);
+        route.addAll(sketch.getRouteList());
+        Piece mirror = new Piece(Json.read(sketch.getFragment(), Fragment.class), route, sketch.getFragment());
+        for (End end : mirror.fragment.ends()) {
+            mirror.ends.add(new MirrorEnd(end, region, mirror, mirror.ends.size()));
+        }
+        return mirror;
+    }
+
+    private void choosePieces() {
+        Collection<Piece> before = pieces();
+        pieces = new LinkedHashMap<>();
+        pieces.put(region.own.shard(), region.own);
+        mirrors.values().forEach(offered -> offered.forEach(pieces::putIfAbsent));
+        for (Piece piece : before) {
+            if (piece(piece.shard()) != piece) {
+                negotiation.offers.withdraw(piece);
+                negotiation.commit.coordinator.lose(piece);
+            }
+        }
+        if (negotiation.savingPorts.showPlain(pieces())) {
+            negotiation.tree.spreadPlain();
+        }
+        negotiation.offers.reportPieces();
+        negotiation.dropView();
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.automaton.Automaton;
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.Value;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** A region's automaton over the fragments that one leader sees, with their ends as that leader may use them. */
+public final class View implements Ends {
+    public final Automaton automaton;
+    private final Chain self;
+    private final LiveEnd[] ends;
+
+    View(Chain self, Collection<Piece> pieces) {
+        this.self = self;
+        this.ends = pieces.stream().flatMap(piece -> piece.ends.stream()).toArray(LiveEnd[]::new);
+        for (int index = 0; index < ends.length; index++) {
+            ends[index].viewIndex = index;
+        }
+        this.automaton =
+                Automaton.of(pieces.stream().map(piece -> piece.fragment).toList(), this);
+    }
+
+    int size() {
+        return ends.length;
+    }
+
+    public LiveEnd end(int index) {
+        return ends[index];
+    }
+
+    void discard() {
+        for (LiveEnd end : ends) {
+            end.viewIndex = -1;
+        }
+    }
+
+    @Override
+    public boolean ready(int end) {
+        return ends[end].isReadyFor(self);
+    }
+
+    @Override
+    public boolean certain(int end) {
+        return ends[end].admits(self) && ends[end].isCertain();
+    }
+
+    @Override
+    public long since(int end) {
+        Lane first = ends[end].first();
+        return first == null ? ends[end].servedTicket : first.since;
+    }
+
+    @Override
+    public @Nullable Value item(int end, int choice) {
+        Lane lane = ends[end].choice(choice);
+        return lane == null ? null : lane.item(lane.cursor);
+    }
+
+    @Override
+    public @Nullable Value cell(int end) {
+        return ends[end].content();
+    }
+}

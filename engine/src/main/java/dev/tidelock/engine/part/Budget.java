@@ -1,0 +1,242 @@
+package dev.tidelock.engine.part;
+
+import com.google.common.math.LongMath;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Space;
+import dev.tidelock.engine.store.Sharing;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that one shard's buffers and clients may take, and who waits when it runs short.
+ *
+ * <p>Past the limit, each occupant still has a modest allowance, so that one hoarder does not stop the rest. Very many
+ * occupants would fill any heap so. The allowance therefore halves with each <i>notch</i> that such occupants take past
+ * the limit, until even an empty occupant gets nothing. Each {@link Kind} is judged by its own occupants, so full buffers
+ * never close the takes that would empty them.
+ */
+public final class Budget {
+    private static final int NOTCHES_IN_LIMIT = 32;
+    private static final int NOTCHES_BEFORE_HALVING = 8;
+    private static final int NOTCHES_UNTIL_CLOSED = 16;
+
+    /** A connector whose occupants take more than so many notches feels the shortage that much sooner. */
+    private static final int NOTCHES_OF_A_HOARDER = 4;
+
+    /** A change of placement may gather the items of several full shards on one, for a while. */
+    private static final int LIMITS_INHERITED = 3;
+
+    /** Room comes an item at a time, and is offered to all who wait once in this time. */
+    private static final long WAKE_MILLIS = 5;
+
+    public enum Kind {
+        ITEMS(0, Limits.MODEST_BYTES),
+        KEPT_TAKES(1, Limits.MODEST_BYTES),
+
+        /** Lanes, and outcomes of puts. The whole allowance covers {@link Limits#OPERATIONS_PER_CLIENT} of those. */
+        CLIENTS(2, 2 * Limits.MODEST_BYTES);
+
+        final int index;
+        final long allowance;
+
+        Kind(int index, long allowance) {
+            this.index = index;
+            this.allowance = allowance;
+        }
+    }
+
+    private final Set<Account> accounts = new LinkedHashSet<>();
+    private final Set<Occupant> heldBack = new LinkedHashSet<>();
+    private final Chore wake;
+    private final Chore reviewAll;
+
+    /** For each kind, what its occupants have, up to the size of one value each. */
+    private final long[] modestBytes = new long[Kind.values().length];
+
+    private long bytes;
+    private long savedPutBytes;
+    private long limitBytes = Long.MAX_VALUE;
+    private long notchBytes = Long.MAX_VALUE;
+
+    public Budget(Context context) {
+        wake = new Chore(
+                context.timers.afterMillis(WAKE_MILLIS),
+                () -> List.copyOf(heldBack).forEach(Occupant::review));
+        reviewAll = new Chore(
+                context.sweeping::add, () -> accounts.forEach(account -> account.occupants.forEach(Occupant::review)));
+    }
+
+    public void limit(long newLimitBytes) {
+        if (newLimitBytes == limitBytes) {
+            return;
+        }
+        limitBytes = newLimitBytes;
+        notchBytes = Math.max(Limits.MODEST_BYTES, limitBytes / NOTCHES_IN_LIMIT);
+        reviewAll.run();
+    }
+
+    /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */
+    public boolean isSwamped() {
+        return (bytes - limitBytes) / notchBytes >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER;
+    }
+
+    public void countSavedPuts(long moreBytes) {
+        savedPutBytes += moreBytes;
+    }
+
+    /**
+     * Saved puts outlive their connections, which are what bounds other waiting puts. They have a quarter of the limit to
+     * themselves, and as much again for connectors that have little waiting and for puts that others wait behind.
+     */
+    public boolean hasRoomToSave(long connectorsWaitingBytes, boolean next) {
+        return savedPutBytes < limitBytes / (next || connectorsWaitingBytes < Limits.MODEST_BYTES ? 2 : 4);
+    }
+
+    /** The account is null if the deployment has no part here. */
+    public Space space(@Nullable Account account) {
+        long used = account == null ? 0 : account.ownBytes;
+        long most = LongMath.saturatedMultiply(LIMITS_INHERITED, LongMath.saturatedAdd(limitBytes, notchBytes));
+        return new Space(used, Math.max(used, most - (bytes - used)));
+    }
+
+    private long notches(Kind kind) {
+        return bytes <= limitBytes ? 0 : Math.min(bytes - limitBytes, modestBytes[kind.index]) / notchBytes;
+    }
+
+    private void noteFreed() {
+        if (!heldBack.isEmpty()) {
+            wake.schedule();
+        }
+    }
+
+    /** One part's share. */
+    public final class Account {
+        private final Sharing sharing;
+        private final Set<Occupant> occupants = new LinkedHashSet<>();
+        private final long[] ownModestBytes = new long[Kind.values().length];
+        private long ownBytes;
+        private long savedBytes;
+        private boolean open = true;
+
+        Account(Sharing sharing) {
+            this.sharing = sharing;
+            accounts.add(this);
+        }
+
+        /** Counts what cannot be held back. */
+        public void add(Kind kind, long moreBytes) {
+            add(kind, moreBytes, moreBytes);
+        }
+
+        public boolean isClosed(Kind kind) {
+            return shortage(kind) >= NOTCHES_UNTIL_CLOSED;
+        }
+
+        /** The part has dropped its items, and takes no more. */
+        public void close() {
+            for (Kind kind : Kind.values()) {
+                add(kind, -ownBytes, -ownModestBytes[kind.index]);
+            }
+            open = false;
+            accounts.remove(this);
+            heldBack.removeAll(occupants);
+        }
+
+        private void add(Kind kind, long moreBytes, long moreModestBytes) {
+            if (!open) {
+                return;
+            }
+            long change = moreBytes - (sharing.savedBytes() - savedBytes);
+            savedBytes = sharing.savedBytes();
+            ownBytes += change;
+            bytes += change;
+            ownModestBytes[kind.index] += moreModestBytes;
+            modestBytes[kind.index] += moreModestBytes;
+            if (moreBytes < 0) {
+                noteFreed();
+            } else if (change > 0 && notches(kind) >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER) {
+                // An occupant notices a shortage with its next item, but from here on that is one item too many.
+                reviewAll.schedule();
+            }
+        }
+
+        private long shortage(Kind kind) {
+            boolean hoards = ownModestBytes[kind.index] / NOTCHES_OF_A_HOARDER > notchBytes;
+            return notches(kind) + (hoards ? NOTCHES_OF_A_HOARDER : 0);
+        }
+    }
+
+    /** A buffer, or a client's kept outcomes. */
+    public abstract static class Occupant {
+        private final Budget budget;
+        private final Account account;
+        private final Kind kind;
+        private long heapBytes;
+        private boolean overLimit;
+
+        protected Occupant(LivePart part, Kind kind) {
+            this.budget = part.budget;
+            this.account = part.account;
+            this.kind = kind;
+            account.occupants.add(this);
+        }
+
+        protected abstract boolean isOverOwnLimit();
+
+        /** Whether others could never get rid of what they hold if this occupant took nothing even when empty. */
+        protected abstract boolean makesRoom();
+
+        /** {@link #isOverLimit} has changed, although the occupant's contents have not. */
+        protected abstract void reviewed();
+
+        public final boolean isOverLimit() {
+            return overLimit;
+        }
+
+        /** Returns whether {@link #isOverLimit} has changed. */
+        public final boolean weigh(long newHeapBytes) {
+            account.add(
+                    kind,
+                    newHeapBytes - heapBytes,
+                    Math.min(newHeapBytes, Limits.VALUE_BYTES) - Math.min(heapBytes, Limits.VALUE_BYTES));
+            heapBytes = newHeapBytes;
+            return judge();
+        }
+
+        /** The occupant is gone, and must be empty. */
+        public void close() {
+            account.occupants.remove(this);
+            budget.heldBack.remove(this);
+        }
+
+        private void review() {
+            if (judge()) {
+                reviewed();
+            }
+        }
+
+        private boolean judge() {
+            boolean over = isOverOwnLimit() || (budget.bytes > budget.limitBytes && isOverAllowance());
+            if (over == overLimit) {
+                return false;
+            }
+            overLimit = over;
+            if (over && account.open) {
+                budget.heldBack.add(this);
+            } else {
+                budget.heldBack.remove(this);
+            }
+            return true;
+        }
+
+        private boolean isOverAllowance() {
+            long shortage = Math.min(account.shortage(kind), NOTCHES_UNTIL_CLOSED);
+            return (shortage == NOTCHES_UNTIL_CLOSED && !makesRoom())
+                    || heapBytes > kind.allowance >> Math.max(0, shortage - NOTCHES_BEFORE_HALVING);
+        }
+    }
+}

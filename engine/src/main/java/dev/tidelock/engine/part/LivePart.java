@@ -1,0 +1,120 @@
+package dev.tidelock.engine.part;
+
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.TracedStep;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One deployment on a leader: the state and the budgets that its regions and ends share. */
+public final class LivePart {
+    /** Steps that serve no port, for each period of rest. A ring that turns for ever gets no more than this. */
+    private static final int IDLE_STEPS = 64;
+
+    public final Context context;
+    public final PartStore store;
+    public final Budget budget;
+    public final Budget.Account account;
+    public final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
+    public long waitingBytes;
+    public long keptBytes;
+
+    /** By end, the last record with a change that no coordinator could repeat. */
+    private final long[] changedInRecord;
+
+    private final Set<Chore> resting = new LinkedHashSet<>();
+    private final Chore rest;
+    private long idleSteps;
+    private boolean removed;
+
+    public LivePart(Context context, Budget budget, PartStore store) {
+        this.context = context;
+        this.budget = budget;
+        this.store = store;
+        store.sharing().count(store.ends());
+        this.account = budget.new Account(store.sharing());
+        this.changedInRecord = new long[store.ends().size()];
+        this.rest =
+                new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
+    }
+
+    public long deployment() {
+        return store.part().deployment();
+    }
+
+    public boolean isRunning() {
+        return store.stage() == Stage.RUNNING && !removed;
+    }
+
+    /** Whether it still talks to its neighbours, as a frozen part must until its rounds are over. */
+    public boolean isAlive() {
+        return store.stage() != Stage.DISCARDED && !removed;
+    }
+
+    public void write(Effect effect) {
+        context.journal.write(store, effect);
+        int changedEnd = switch (effect) {
+            case Effect.Use use -> use.end();
+            case Effect.AddClient add -> add.end();
+            case Effect.Pledge pledge -> pledge.end();
+            default -> -1;
+        };
+        if (changedEnd >= 0) {
+            changedInRecord[changedEnd] = context.openRecord();
+        }
+    }
+
+    /** Whether the log has every change to the end that no coordinator could repeat. */
+    public boolean isSaved(int end) {
+        return context.isSaved(changedInRecord[end]);
+    }
+
+    public void remove() {
+        write(new Effect.Remove());
+        removed = true;
+    }
+
+    /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */
+    public boolean hasRoomToWait(Value value, boolean next) {
+        return waitingBytes + value.size() <= (next ? 2 : 1) * Limits.WAITING_BYTES;
+    }
+
+    /** Something has come from outside, which may set items moving through all the buffers. */
+    public void noteActivity() {
+        allowIdleSteps(IDLE_STEPS + 2L * changedInRecord.length);
+    }
+
+    public boolean isResting(Chore region) {
+        return !resting.isEmpty() && resting.contains(region);
+    }
+
+    /**
+     * Only a region that overdraws the budget rests, so one that spins cannot keep the others from their ports.
+     *
+     * @param advancesItem whether the step empties a place of a buffer on no ring; such steps run out, so they are free
+     */
+    public void noteStep(Chore region, boolean servesPort, boolean advancesItem) {
+        if (servesPort) {
+            noteActivity();
+        } else if (!advancesItem && --idleSteps < 0) {
+            resting.add(region);
+            rest.schedule();
+        }
+    }
+
+    private void allowIdleSteps(long steps) {
+        idleSteps = Math.max(idleSteps, steps);
+        if (!resting.isEmpty()) {
+            resting.forEach(Chore::schedule);
+            resting.clear();
+        }
+    }
+}

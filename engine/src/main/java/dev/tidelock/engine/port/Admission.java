@@ -1,0 +1,62 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a client's request is answered from its ledger, rejected, or left to wait in its lane. */
+final class Admission {
+    private Admission() {}
+
+    /** Handles a put, or a take if {@code value} is null. */
+    static void request(ClientLane lane, PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
+        Ledger ledger = lane.ledger;
+        long fingerprint = LiveEnd.fingerprint(value);
+        Request known = lane.waiting.get(seq);
+        if (seq <= ledger.done()) {
+            rejectAsGone(ledger, session, seq);
+        } else if (seq < ledger.nextSeq()
+                ? ledger.outcome(seq).fingerprint() != fingerprint
+                : known != null && known.fingerprint != fingerprint) {
+            rejectAsConflict(session, seq);
+        } else if (seq < ledger.nextSeq()) {
+            session.answer(seq, ledger.outcome(seq), false);
+        } else if (seq - ledger.done() > Limits.OPERATIONS_PER_CLIENT) {
+            session.reject(
+                    seq,
+                    Problem.TOO_MANY,
+                    "seq " + seq + " is more than " + Limits.OPERATIONS_PER_CLIENT + " past the client's done, "
+                            + ledger.done());
+        } else if (known == null && value != null && !lane.part.hasRoomToWait(value, seq == ledger.nextSeq())) {
+            session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
+        } else if (known == null
+                && value != null
+                && lane.port.savesRequests()
+                && !lane.part.budget.hasRoomToSave(lane.part.waitingBytes, seq == ledger.nextSeq())) {
+            session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for saved puts");
+        } else {
+            lane.admit(session, seq, value, timeoutNanos);
+        }
+    }
+
+    static void recall(Ledger ledger, PortSession session, long seq) {
+        if (seq <= ledger.done()) {
+            rejectAsGone(ledger, session, seq);
+        } else if (seq < ledger.nextSeq()) {
+            session.answer(seq, ledger.outcome(seq), false);
+        } else {
+            session.reject(seq, Problem.CONFLICT, "seq " + seq + " is not settled, so it has no outcome yet");
+        }
+    }
+
+    static void rejectAsConflict(PortSession session, long seq) {
+        session.reject(seq, Problem.CONFLICT, "seq " + seq + " was used with another value");
+    }
+
+    private static void rejectAsGone(Ledger ledger, PortSession session, long seq) {
+        session.reject(seq, Problem.GONE, "seq " + seq + " is at or below the client's done, " + ledger.done());
+    }
+}

@@ -1,0 +1,314 @@
+package dev.tidelock.engine.port;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's operations on one port. Those that are settled are in the ledger. Those that wait live only here, in the
+ * leader's memory, unless the port {@linkplain DurableWaiting saves} them.
+ */
+public final class ClientLane extends Lane {
+    public final Ledger ledger;
+    public final Waiting waiting;
+    final Timeouts timeouts;
+    final Set<PortSession> sessions = new LinkedHashSet<>();
+    final PortEnd port;
+    final LivePart part;
+    public final Chore sweep;
+
+    private final KeptOutcomes kept;
+    private final @Nullable DurableWaiting durable;
+    private final long firstSeq;
+    private List<Runnable> onceReleased = new ArrayList<>(0);
+
+    /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
+    private long inherited;
+
+    /** Whether some requests wait behind one that has not arrived, and the client is there to send it. */
+    private boolean interrupted;
+
+    /** Whether requests wait only for the client to say done. */
+    private boolean heldBack;
+
+    ClientLane(PortEnd port, Ledger ledger) {
+        super(port, ledger.lane());
+        this.port = port;
+        this.part = port.region.part;
+        this.ledger = ledger;
+        // A redeploy may have left saved requests at a port that no longer needs them saved.
+        boolean saves = port.savesRequests() || !ledger.savedRequests().isEmpty();
+        this.waiting = new Waiting(part, ledger.nextSeq(), saves);
+        this.timeouts = new Timeouts(this, part.context);
+        this.kept = new KeptOutcomes(this);
+        this.sweep = new Chore(part.context.sweeping::add, this::sweep);
+        this.cursor = ledger.nextSeq();
+        this.firstSeq = cursor;
+        this.durable = saves ? new DurableWaiting(this) : null;
+        kept.weigh();
+    }
+
+    /** The part has begun to run, under a new leader or after a deploy or a freeze. */
+    public void start() {
+        if (durable != null) {
+            durable.restore();
+        }
+        forgetIfBlank();
+    }
+
+    /** The part has stopped running. Saved requests stay in its log. */
+    public void stop() {
+        endSessions(Problem.NO_SUCH_PORT, "the connector is being changed");
+        withdrawDetached();
+    }
+
+    public void saveChanges() {
+        if (durable != null) {
+            durable.saveChanges();
+        }
+    }
+
+    void join(PortSession session) {
+        sessions.add(session);
+        noteSign();
+    }
+
+    void leave(PortSession session) {
+        sessions.remove(session);
+        noteSign();
+        forgetIfBlank();
+    }
+
+    @Override
+    public long position() {
+        return ledger.nextSeq();
+    }
+
+    @Override
+    public long limit() {
+        return kept.isOverLimit() ? position() : Math.max(waiting.gap(), position());
+    }
+
+    @Override
+    public Value item(long index) {
+        return requireNonNull(waiting.own(index).value);
+    }
+
+    @Override
+    public void refresh() {
+        super.refresh();
+        reviewDoubts();
+    }
+
+    /** The unsettled operations before the first that has not arrived. */
+    public int arrived() {
+        return (int) Math.max(0, waiting.gap() - position());
+    }
+
+    /** Lets a request wait that {@link Admission} has let through. */
+    void admit(PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
+        if (durable != null) {
+            durable.beforeAsking(seq);
+        }
+        waiting.add(session, seq, value);
+        session.noteWaiting(seq);
+        refresh();
+        part.noteActivity();
+        if (timeoutNanos != Session.NO_TIMEOUT) {
+            timeouts.start(session, waiting.own(seq), timeoutNanos);
+        }
+        if (durable != null) {
+            durable.asked(seq, timeoutNanos);
+        }
+    }
+
+    /** It waits for the turn, in which the time is known. */
+    void restorePlace(long seq, long waitedNanos) {
+        if (seq == firstSeq) {
+            part.context.timers.after(0, () -> {
+                if (cursor == seq) {
+                    backdate(waitedNanos);
+                }
+            });
+        }
+    }
+
+    /** Notes an operation that a prepared round in the log holds. */
+    public void inherit(long seq, long fingerprint) {
+        waiting.inherit(seq, fingerprint);
+        inherited = seq + 1;
+    }
+
+    void done(PortSession session, long seq) {
+        if (seq >= position() && (port.recovering || seq < Math.min(inherited, cursor))) {
+            onceReleased.add(() -> session.done(seq));
+        } else if (seq >= position()) {
+            session.fail(Problem.CONFLICT, "done " + seq + " passes seq " + position() + ", which is not settled");
+        } else {
+            if (seq > ledger.done()) {
+                part.write(new Effect.Done(port.store.index(), id, seq));
+                kept.weigh();
+                refresh();
+                part.noteActivity();
+            }
+            session.tell(false, caller -> caller.doneSaved(seq));
+        }
+    }
+
+    /** Whether a round may yet settle the first unsettled operation. */
+    boolean isInDoubt() {
+        return isHeld() || port.recovering;
+    }
+
+    /** The operation was settled under an earlier leader, so a repeat with another value is a conflict. */
+    public void rejectOtherValue(long seq, long fingerprint) {
+        Request request = waiting.get(seq);
+        if (request != null && request.fingerprint != fingerprint) {
+            request.sessions().forEach(session -> Admission.rejectAsConflict(session, seq));
+            drop(seq);
+        }
+    }
+
+    /** Runs the work now, or as soon as no round holds any of the client's operations. */
+    void whenNotHeld(Runnable work) {
+        if (isInDoubt()) {
+            onceReleased.add(() -> whenNotHeld(work));
+        } else {
+            work.run();
+        }
+    }
+
+    void endSessions(Problem problem, String message) {
+        List.copyOf(sessions).forEach(session -> session.fail(problem, message));
+    }
+
+    /** Has the lane erased at the end of the turn if its client has come and gone without settling anything. */
+    void forgetIfBlank() {
+        if (isBlank()) {
+            sweep.schedule();
+        }
+    }
+
+    void forget() {
+        endSessions(Problem.FORGOTTEN, "the client has been erased");
+        withdrawDetached();
+        part.write(new Effect.Done(port.store.index(), id, position() - 1));
+        erase();
+    }
+
+    /** The session no longer waits. Unless another does, or a round holds it, the operation is gone. */
+    void withdraw(PortSession session, Request request) {
+        request.remove(session);
+        if (request.sessions().isEmpty() && request.seq >= cursor) {
+            drop(request.seq);
+            refresh();
+            forgetIfBlank();
+        }
+        if (durable != null) {
+            durable.changed(request.seq);
+        }
+    }
+
+    /** Ends the wait of every session that is detached. */
+    void withdrawDetached() {
+        withdrawDetached((_, _) -> true);
+    }
+
+    void withdrawDetached(BiPredicate<PortSession, Request> due) {
+        if (durable == null) {
+            return;
+        }
+        for (Request request : waiting.of(PortSession::isDetached, 0, Long.MAX_VALUE)) {
+            for (PortSession session : List.copyOf(request.sessions())) {
+                if (session.isDetached() && due.test(session, request)) {
+                    withdraw(session, request);
+                }
+            }
+        }
+    }
+
+    /** Answers an operation that the ledger has just settled. */
+    void settled(long seq, Effect.Use outcome, boolean durable) {
+        Request request = waiting.get(seq);
+        List<PortSession> listeners = request == null ? List.of() : request.sessions();
+        for (int index = 0; index < listeners.size(); index++) {
+            listeners.get(index).answer(seq, outcome, durable);
+        }
+        waiting.settled(seq);
+        kept.weigh();
+        if (!onceReleased.isEmpty() || timeouts.isFirstExpired()) {
+            sweep.schedule();
+        }
+    }
+
+    @Override
+    public void rewind() {
+        for (long seq = position(); seq < cursor; seq++) {
+            Request request = waiting.get(seq);
+            if (request != null && request.sessions().isEmpty()) {
+                drop(seq);
+            }
+        }
+        inherited = 0;
+        super.rewind();
+        sweep.schedule();
+    }
+
+    private void noteSign() {
+        if (durable != null) {
+            durable.noteSign();
+            reviewDoubts();
+        }
+    }
+
+    /** Tells the port whether it looks as if no request waited here, though one does or is about to. */
+    private void reviewDoubts() {
+        if (interrupted != (waiting.count() > arrived() && !sessions.isEmpty())) {
+            interrupted = !interrupted;
+            port.lanesInterrupted += interrupted ? 1 : -1;
+            port.changed();
+        }
+        if (heldBack != (kept.isOverLimit() && arrived() > 0)) {
+            heldBack = !heldBack;
+            port.lanesOverLimit += heldBack ? 1 : -1;
+            port.changed();
+        }
+    }
+
+    private void drop(long seq) {
+        waiting.drop(seq);
+        offered = Math.min(offered, seq);
+    }
+
+    private void sweep() {
+        timeouts.refuseExpired();
+        List<Runnable> due = onceReleased;
+        onceReleased = new ArrayList<>(0);
+        due.forEach(Runnable::run);
+        if (isBlank() && part.isRunning() && port.lane(id) == this) {
+            erase();
+        }
+    }
+
+    private void erase() {
+        kept.close();
+        port.forget(this);
+    }
+
+    private boolean isBlank() {
+        return position() == 1 && sessions.isEmpty() && waiting.count() == 0 && !isInDoubt();
+    }
+}

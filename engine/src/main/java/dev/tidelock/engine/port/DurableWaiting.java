@@ -1,0 +1,142 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.engine.turn.Timers;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one client's waiting requests in the log, at a port where their absence would be a reason, and keeps them waiting
+ * while the client is away.
+ *
+ * <p>Changes are written when the turn has fired, so a request that is served at once costs nothing. That is before the
+ * record is cut, so no step that relies on a withdrawal is ever saved without it.
+ */
+final class DurableWaiting {
+    private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final ClientLane lane;
+    private final Ledger ledger;
+    private final Context context;
+    private final Chore save;
+
+    /** The requests from the first to before the last may differ from what the ledger has. */
+    private long firstChanged;
+
+    private long pastChanged;
+
+    private Timers.@Nullable Timer lease;
+
+    /** Whether a request without a timeout may be waiting. */
+    private boolean needsLease;
+
+    DurableWaiting(ClientLane lane) {
+        this.lane = lane;
+        this.ledger = lane.ledger;
+        this.context = lane.part.context;
+        this.save = new Chore(context.sweeping::add, this::saveChanges);
+    }
+
+    /** Lets the saved requests wait again. Nothing says how long they have waited, so their time starts afresh. */
+    void restore() {
+        for (Effect.Await run : ledger.savedRequests()) {
+            PortSession asker = PortSession.restored(context, run.terms().ticket());
+            for (long seq = run.firstSeq(); seq <= run.lastSeq(); seq++) {
+                context.count(Counter.RESTORED_REQUESTS);
+                lane.admit(asker, seq, run.terms().value(), run.terms().timeoutNanos());
+            }
+        }
+        noteSign();
+    }
+
+    /** A repeat takes the place of those who asked before and are gone, and so do its timeout and ticket. */
+    void beforeAsking(long seq) {
+        Request request = lane.waiting.get(seq);
+        if (request != null && request.sessions().stream().anyMatch(PortSession::isDetached)) {
+            lane.waiting.own(seq).removeIf(PortSession::isDetached);
+        }
+    }
+
+    void asked(long seq, long timeoutNanos) {
+        needsLease |= timeoutNanos == Session.NO_TIMEOUT;
+        changed(seq);
+    }
+
+    /** A part that has stopped lets go of the requests in its memory, and keeps those in its log as they are. */
+    void changed(long seq) {
+        boolean matters = lane.port.savesRequests() || ledger.savedTerms(seq) != null;
+        if (!matters || !lane.part.isRunning() || (seq >= firstChanged && seq < pastChanged)) {
+            return;
+        }
+        if (seq != pastChanged) {
+            saveChanges();
+            firstChanged = seq;
+        }
+        pastChanged = seq + 1;
+        save.schedule();
+    }
+
+    void saveChanges() {
+        long seq = Math.max(firstChanged, ledger.nextSeq());
+        while (seq < pastChanged) {
+            long first = seq;
+            Effect.Terms terms = terms(first);
+            while (seq < pastChanged
+                    && Objects.equals(terms(seq), terms)
+                    && !Objects.equals(ledger.savedTerms(seq), terms)) {
+                seq++;
+            }
+            if (seq == first) {
+                seq++;
+            } else {
+                write(first, seq - 1, terms);
+            }
+        }
+        firstChanged = pastChanged;
+    }
+
+    /** A session has come or gone. The lease runs while the client has none. */
+    void noteSign() {
+        if (lease != null) {
+            lease.cancel();
+        }
+        boolean runs = needsLease && lane.sessions.isEmpty() && lane.waiting.count() > 0;
+        lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
+    }
+
+    private void endLease() {
+        needsLease = false;
+        lane.withdrawDetached((session, request) -> {
+            boolean leased = request.timeoutNanos(session) == Session.NO_TIMEOUT;
+            if (leased) {
+                context.count(Counter.LAPSED_REQUESTS);
+            }
+            return leased;
+        });
+    }
+
+    /** What the log should have of the request. Null if nobody asks for it, though a round may still hold it. */
+    private Effect.@Nullable Terms terms(long seq) {
+        Request request = lane.waiting.get(seq);
+        if (request == null || request.sessions().isEmpty()) {
+            return null;
+        }
+        PortSession last = request.sessions().getLast();
+        return new Effect.Terms(request.timeoutNanos(last), last.ticket(), request.value);
+    }
+
+    private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {
+        int end = lane.port.store.index();
+        lane.part.write(
+                terms == null
+                        ? new Effect.Withdraw(end, lane.id, firstSeq, lastSeq)
+                        : new Effect.Await(end, lane.id, firstSeq, lastSeq, terms));
+        context.hurryRecord();
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.part.Budget;
+import dev.tidelock.model.End;
+
+/**
+ * Counts a client's lane and kept outcomes towards its own limit, its connector's and its shard's. While it is over one
+ * of them, its operations wait.
+ */
+final class KeptOutcomes extends Budget.Occupant {
+    /** A lane with its ledger's first page and without its name. A follower needs about half of this. */
+    private static final long LANE_BYTES = 1024;
+
+    private final ClientLane lane;
+    private long valueBytes;
+
+    KeptOutcomes(ClientLane lane) {
+        super(lane.part, lane.port.kind() == End.Kind.TAKE ? Budget.Kind.KEPT_TAKES : Budget.Kind.CLIENTS);
+        this.lane = lane;
+        lane.part.account.add(Budget.Kind.CLIENTS, laneBytes());
+    }
+
+    /** To be called when outcomes have come or gone, and before the lane is refreshed. */
+    void weigh() {
+        lane.part.keptBytes += lane.ledger.keptBytes() - valueBytes;
+        valueBytes = lane.ledger.keptBytes();
+        weigh(lane.ledger.heapBytes());
+    }
+
+    @Override
+    public void close() {
+        weigh();
+        super.close();
+        lane.part.account.add(Budget.Kind.CLIENTS, -laneBytes());
+    }
+
+    @Override
+    protected boolean isOverOwnLimit() {
+        return valueBytes
+                > (lane.part.keptBytes > Limits.CONNECTOR_KEPT_BYTES ? Limits.MODEST_BYTES : Limits.KEPT_BYTES);
+    }
+
+    /** A put may be what lets an item out of a buffer. */
+    @Override
+    protected boolean makesRoom() {
+        return lane.port.kind() == End.Kind.PUT;
+    }
+
+    @Override
+    protected void reviewed() {
+        lane.refresh();
+        lane.part.noteActivity();
+    }
+
+    private long laneBytes() {
+        return LANE_BYTES + 2L * lane.ledger.client().length();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidelock.engine.port;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.part.Budget;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A port. It has a lane for each client. */
+public final class PortEnd extends OwnEnd {
+    private final SavingPorts savingPorts;
+    private final Map<String, Integer> clients = new HashMap<>();
+    private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
+    private int nextLane;
+
+    /** Lanes whose requests wait because they keep as many bytes as they may. */
+    int lanesOverLimit;
+
+    /** Lanes of connected clients in which a later operation shows that an earlier one is on its way. */
+    int lanesInterrupted;
+
+    /** An earlier leader pledged the port, and what was committed under that is not known yet. */
+    public boolean recovering;
+
+    public PortEnd(EndStore store, Region region, int index, SavingPorts savingPorts) {
+        super(store, region, index);
+        this.savingPorts = savingPorts;
+        for (Ledger ledger : store.ledgers()) {
+            add(ledger);
+        }
+    }
+
+    Operation operation() {
+        return kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
+    }
+
+    boolean savesRequests() {
+        return savingPorts.contains(definition);
+    }
+
+    /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */
+    @Nullable
+    ClientLane laneOf(String client) {
+        if (!clients.containsKey(client)) {
+            if (clients.size() >= Limits.CLIENTS_PER_PORT || region.part.account.isClosed(Budget.Kind.CLIENTS)) {
+                return null;
+            }
+            region.part.write(new Effect.AddClient(store.index(), nextLane, client, 0));
+            add(store.ledger(nextLane));
+        }
+        return lanes.get(clients.get(client));
+    }
+
+    void forget(ClientLane lane) {
+        lane.saveChanges();
+        clients.remove(lane.ledger.client());
+        lanes.remove(lane.id);
+        region.part.write(new Effect.ForgetClient(store.index(), lane.id));
+    }
+
+    @Override
+    public Collection<ClientLane> lanes() {
+        return lanes.values();
+    }
+
+    @Override
+    public @Nullable ClientLane lane(int id) {
+        return lanes.get(id);
+    }
+
+    @Override
+    public boolean isBlocked() {
+        return recovering || super.isBlocked();
+    }
+
+    @Override
+    protected boolean isKnown() {
+        return !isOverLimit() && lanesInterrupted == 0;
+    }
+
+    @Override
+    public boolean isOverLimit() {
+        return lanesOverLimit > 0;
+    }
+
+    @Override
+    public void applied(Hold use, Effect.Use effect, boolean durable) {
+        ((ClientLane) requireNonNull(use.lane())).settled(use.index(), effect, durable);
+        super.applied(use, effect, durable);
+    }
+
+    private void add(Ledger ledger) {
+        clients.put(ledger.client(), ledger.lane());
+        lanes.put(ledger.lane(), new ClientLane(this, ledger));
+        nextLane = Math.max(nextLane, ledger.lane() + 1);
+    }
+}

@@ -1,0 +1,300 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Journal;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection of a client to its lane. Everything that it tells its caller waits for a commit, unless durable. Where
+ * requests are saved, a session that is detached goes on waiting for them in its client's place.
+ */
+public final class PortSession implements Session {
+    /** Longer timeouts are cut to this, which keeps deadlines clear of overflow. */
+    private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
+
+    /** This session and no other, which is who waits for nearly every request. */
+    final List<PortSession> alone = List.of(this);
+
+    /** Stands for each take that only this session waits for, without a timeout. */
+    final Request plainTake = Request.shared(alone);
+
+    private final Context context;
+
+    /** Null once it is to hear nothing more. */
+    private @Nullable Caller caller;
+
+    /** Null before the session has opened, and after it has ended. */
+    private @Nullable ClientLane lane;
+
+    /** The latest answers, unless the caller has been told something else since. */
+    private @Nullable Answers gathering;
+
+    private long ticket;
+    private boolean announced;
+    private boolean detached;
+    private long lowestSeq = Long.MAX_VALUE;
+    private long highestSeq;
+
+    public PortSession(Context context, @Nullable Caller caller) {
+        this.context = context;
+        this.caller = caller;
+    }
+
+    /** Stands for a session that asked for saved requests under an earlier leader or deployment. */
+    static PortSession restored(Context context, long ticket) {
+        PortSession session = new PortSession(context, null);
+        session.ticket = ticket;
+        session.detached = true;
+        return session;
+    }
+
+    public void open(PortEnd port, String client, boolean resume) {
+        ClientLane opened = port.laneOf(client);
+        if (opened == null) {
+            fail(
+                    Problem.TOO_MANY,
+                    port.lanes().size() >= Limits.CLIENTS_PER_PORT
+                            ? "the port has " + Limits.CLIENTS_PER_PORT + " clients already"
+                            : "the shard has no memory for another client; collect those that are gone");
+            return;
+        }
+        if (resume) {
+            opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
+            opened.withdrawDetached();
+        }
+        lane = opened;
+        opened.join(this);
+        if (resume) {
+            opened.whenNotHeld(() -> announce(port));
+        } else {
+            announce(port);
+        }
+    }
+
+    @Override
+    public void identify(long asker) {
+        ticket = asker;
+    }
+
+    @Override
+    public void withdraw(long seq) {
+        ClientLane open = lane;
+        if (open != null && ticket != 0 && open.waiting.get(seq) != null) {
+            Request request = open.waiting.own(seq);
+            request.sessions().stream()
+                    .filter(session -> session.ticket == ticket)
+                    .toList()
+                    .forEach(session -> open.withdraw(session, request));
+        }
+    }
+
+    @Override
+    public void put(long seq, Value value, long timeoutNanos) {
+        if (value.size() > Limits.VALUE_BYTES) {
+            reject(
+                    seq,
+                    Problem.TOO_LARGE,
+                    "the value has " + value.size() + " bytes; the limit is " + Limits.VALUE_BYTES);
+        } else {
+            request(End.Kind.PUT, seq, value, timeoutNanos);
+        }
+    }
+
+    @Override
+    public void take(long seq, long timeoutNanos) {
+        request(End.Kind.TAKE, seq, null, timeoutNanos);
+    }
+
+    @Override
+    public void waited(long seq, long waitedNanos) {
+        if (lane != null) {
+            lane.restorePlace(seq, Math.min(waitedNanos, LONGEST_TIMEOUT_NANOS));
+        }
+    }
+
+    @Override
+    public void recall(long seq) {
+        if (lane != null) {
+            Admission.recall(lane.ledger, this, seq);
+        }
+    }
+
+    @Override
+    public void done(long seq) {
+        if (lane != null) {
+            lane.done(this, seq);
+        }
+    }
+
+    @Override
+    public void cancel() {
+        ClientLane open = lane;
+        if (open != null) {
+            requests(open).forEach(request -> open.timeouts.expire(this, request));
+        }
+    }
+
+    @Override
+    public void forget() {
+        ClientLane open = lane;
+        if (open != null) {
+            withdrawAll(open);
+            open.whenNotHeld(() -> {
+                if (lane != null) {
+                    open.forget();
+                }
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        caller = null;
+        end();
+    }
+
+    @Override
+    public void detach() {
+        detached = lane == null ? detached : lane.port.savesRequests();
+        close();
+    }
+
+    boolean isDetached() {
+        return detached;
+    }
+
+    long ticket() {
+        return ticket;
+    }
+
+    void noteWaiting(long seq) {
+        lowestSeq = Math.min(lowestSeq, seq);
+        highestSeq = Math.max(highestSeq, seq);
+    }
+
+    void answer(long seq, Effect.Use outcome, boolean durable) {
+        if (caller == null) {
+            return;
+        }
+        if (durable && announced) {
+            context.closing.add(new Answers(seq, outcome));
+        } else if (gathering == null || !gathering.extend(seq, outcome)) {
+            gathering = new Answers(seq, outcome);
+            context.afterCommit(gathering);
+        }
+    }
+
+    void reject(long seq, Problem problem, String message) {
+        tell(listener -> listener.rejected(seq, problem, message));
+    }
+
+    public void fail(Problem problem, String message) {
+        end();
+        tell(listener -> {
+            caller = null;
+            listener.failed(problem, message);
+        });
+    }
+
+    void tell(Consumer<Caller> message) {
+        tell(true, message);
+    }
+
+    void tell(boolean urgent, Consumer<Caller> message) {
+        gathering = null;
+        context.afterCommit(urgent, () -> {
+            if (caller != null) {
+                message.accept(caller);
+            }
+        });
+    }
+
+    private void announce(PortEnd port) {
+        if (lane != null) {
+            long nextSeq = lane.ledger.nextSeq();
+            long done = lane.ledger.done();
+            tell(listener -> {
+                announced = true;
+                listener.opened(port.operation(), nextSeq, done);
+            });
+        }
+    }
+
+    private void request(End.Kind kind, long seq, @Nullable Value value, long timeoutNanos) {
+        if (lane == null) {
+            return;
+        }
+        if (lane.end.kind() != kind) {
+            String expected = kind == End.Kind.PUT ? "an output: take from it" : "an input: put to it";
+            reject(seq, Problem.WRONG_DIRECTION, "the port " + lane.end.definition.name() + " is " + expected);
+        } else {
+            Admission.request(
+                    lane,
+                    this,
+                    seq,
+                    value,
+                    timeoutNanos == NO_TIMEOUT ? NO_TIMEOUT : Math.min(timeoutNanos, LONGEST_TIMEOUT_NANOS));
+        }
+    }
+
+    private void end() {
+        if (lane != null) {
+            if (!detached) {
+                withdrawAll(lane);
+            }
+            lane.leave(this);
+            lane = null;
+        }
+    }
+
+    private void withdrawAll(ClientLane open) {
+        requests(open).forEach(request -> open.withdraw(this, request));
+    }
+
+    private List<Request> requests(ClientLane open) {
+        return open.waiting.of(this::equals, lowestSeq, highestSeq);
+    }
+
+    /** Answers to consecutive operations, which wait for the same record. */
+    private final class Answers implements Runnable {
+        private final long record = context.openRecord();
+        private final long firstSeq;
+        private final List<Effect.Use> outcomes = new ArrayList<>();
+
+        Answers(long firstSeq, Effect.Use first) {
+            this.firstSeq = firstSeq;
+            outcomes.add(first);
+        }
+
+        boolean extend(long seq, Effect.Use outcome) {
+            return record == context.openRecord() && seq == firstSeq + outcomes.size() && outcomes.add(outcome);
+        }
+
+        @Override
+        public void run() {
+            for (int index = 0; index < outcomes.size() && caller != null; index++) {
+                Effect.Use outcome = outcomes.get(index);
+                String refusal = outcome.refusal();
+                if (refusal == null) {
+                    caller.completed(
+                            firstSeq + index, outcome.step(), Journal.isNegotiated(outcome.step()), outcome.value());
+                } else {
+                    caller.refused(firstSeq + index, refusal);
+                }
+            }
+            // The session still refers to these answers, and must not keep their values alive.
+            outcomes.clear();
+        }
+    }
+}

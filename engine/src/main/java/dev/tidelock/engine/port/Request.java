@@ -1,0 +1,109 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** An operation that is not settled, with the sessions that wait for its answer. */
+final class Request {
+    private static final long ANY_SEQ = -1;
+
+    private record Timeout(PortSession session, long nanos, Timers.Timer timer) {}
+
+    final long seq;
+
+    /** Of a put's value; 0 for a take. */
+    final long fingerprint;
+
+    /** Null for a take, and for a put that is known only from a prepared round in the log. */
+    @Nullable
+    Value value;
+
+    /** Its timeout has passed, so it is refused as soon as it is first in its lane and not held. */
+    boolean expired;
+
+    /** In the order in which they asked. */
+    private List<PortSession> sessions = List.of();
+
+    private List<Timeout> timeouts = List.of();
+
+    Request(long seq, long fingerprint) {
+        this.seq = seq;
+        this.fingerprint = fingerprint;
+    }
+
+    /** A take that stands for many, and so never changes. */
+    static Request shared(List<PortSession> sessions) {
+        Request request = new Request(ANY_SEQ, 0);
+        request.sessions = sessions;
+        return request;
+    }
+
+    boolean isShared() {
+        return seq == ANY_SEQ;
+    }
+
+    Request copyFor(long ownSeq) {
+        Request copy = new Request(ownSeq, fingerprint);
+        copy.sessions = sessions;
+        return copy;
+    }
+
+    List<PortSession> sessions() {
+        return sessions;
+    }
+
+    void add(PortSession session) {
+        if (sessions.isEmpty()) {
+            expired = false;
+            sessions = session.alone;
+        } else if (!sessions.contains(session)) {
+            sessions = new ArrayList<>(sessions);
+            sessions.add(session);
+        }
+    }
+
+    /** The timer is cancelled when the session stops waiting, or it would keep the session and its caller alive. */
+    void keep(PortSession session, long timeoutNanos, Timers.Timer timer) {
+        if (timeouts.isEmpty()) {
+            timeouts = new ArrayList<>(1);
+        }
+        timeouts.add(new Timeout(session, timeoutNanos, timer));
+    }
+
+    /** The last that the session gave. */
+    long timeoutNanos(PortSession session) {
+        for (Timeout timeout : timeouts.reversed()) {
+            if (timeout.session() == session) {
+                return timeout.nanos();
+            }
+        }
+        return Session.NO_TIMEOUT;
+    }
+
+    /** The session asks no longer, and nor do detached ones that asked before it. */
+    void remove(PortSession session) {
+        List<PortSession> earlier = sessions.subList(0, Math.max(0, sessions.indexOf(session)));
+        removeIf(other -> other == session || (other.isDetached() && earlier.contains(other)));
+    }
+
+    void removeIf(Predicate<PortSession> gone) {
+        sessions = sessions.stream().filter(gone.negate()).toList();
+        for (int index = timeouts.size() - 1; index >= 0; index--) {
+            if (gone.test(timeouts.get(index).session())) {
+                timeouts.remove(index).timer().cancel();
+            }
+        }
+    }
+
+    void clear() {
+        timeouts.forEach(timeout -> timeout.timer().cancel());
+        timeouts = List.of();
+        sessions = List.of();
+        value = null;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tidelock.engine.port;
+
+import com.google.common.collect.Iterables;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.store.Ring;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's unsettled requests, by {@code seq}. It counts the bytes of their puts towards the connector's limit.
+ *
+ * <p>Readers grant takes by the thousand, and those wait long enough for the collector to copy them. So a session's
+ * untimed takes all share one {@link Request}, until one of them has to change.
+ */
+public final class Waiting {
+    /** A saved put besides its value: its request, its timer and its run in the ledger. */
+    private static final int SAVED_PUT_BYTES = 320;
+
+    private final LivePart part;
+    private final boolean saved;
+    private final Ring<Request> requests;
+    private long gap;
+    private int count;
+
+    Waiting(LivePart part, long firstSeq, boolean saved) {
+        this.part = part;
+        this.saved = saved;
+        this.requests = new Ring<>(firstSeq);
+        this.gap = firstSeq;
+    }
+
+    /** The first seq that has not arrived. */
+    long gap() {
+        return gap;
+    }
+
+    /** How many requests are known, also beyond the gap. */
+    public int count() {
+        return count;
+    }
+
+    /** The result may be shared, so it is only to be read. */
+    @Nullable
+    Request get(long seq) {
+        return requests.get(seq);
+    }
+
+    /** The request of this seq alone, which must be known. */
+    Request own(long seq) {
+        Request request = requests.at(seq);
+        if (request.isShared()) {
+            request = request.copyFor(seq);
+            requests.set(seq, request);
+        }
+        return request;
+    }
+
+    /** Lets the session wait for a put, or for a take if {@code value} is null. */
+    void add(PortSession session, long seq, @Nullable Value value) {
+        if (requests.get(seq) == null) {
+            put(seq, value == null ? session.plainTake : new Request(seq, value.fingerprint()));
+        }
+        if (value != null || !requests.at(seq).sessions().contains(session)) {
+            Request request = own(seq);
+            request.add(session);
+            if (request.value == null && value != null) {
+                request.value = value;
+                weigh(value, 1);
+            }
+        }
+        closeGap();
+    }
+
+    /** Notes an operation that a prepared round in the log holds. */
+    void inherit(long seq, long fingerprint) {
+        put(seq, new Request(seq, fingerprint));
+    }
+
+    /** The requests from {@code firstSeq} to {@code lastSeq} for which such a session waits. */
+    List<Request> of(Predicate<PortSession> wanted, long firstSeq, long lastSeq) {
+        List<Request> found = new ArrayList<>();
+        for (long seq = Math.max(firstSeq, requests.start()); seq <= Math.min(lastSeq, requests.end()); seq++) {
+            Request request = requests.get(seq);
+            if (request != null && Iterables.any(request.sessions(), wanted::test)) {
+                found.add(own(seq));
+            }
+        }
+        return found;
+    }
+
+    /** The first operation has been settled, whether or not its request is known. */
+    void settled(long seq) {
+        Request request = requests.get(seq);
+        if (request != null) {
+            release(request);
+        }
+        requests.dropBefore(seq + 1);
+        closeGap();
+    }
+
+    /** Forgets a request that is not settled, which leaves a gap. */
+    void drop(long seq) {
+        release(requests.at(seq));
+        requests.set(seq, null);
+        gap = Math.min(gap, seq);
+    }
+
+    private void put(long seq, Request request) {
+        requests.set(seq, request);
+        count++;
+    }
+
+    private void release(Request request) {
+        count--;
+        if (!request.isShared()) {
+            if (request.value != null) {
+                weigh(request.value, -1);
+            }
+            request.clear();
+        }
+    }
+
+    private void weigh(Value value, int sign) {
+        part.waitingBytes += (long) sign * value.size();
+        if (saved) {
+            part.budget.countSavedPuts(sign * ((long) value.size() + SAVED_PUT_BYTES));
+        }
+    }
+
+    /** An inherited put counts as arrived only once it is repeated, since its value is not known until then. */
+    private void closeGap() {
+        gap = Math.max(gap, requests.start());
+        for (Request next = requests.get(gap); next != null && !next.sessions().isEmpty(); next = requests.get(gap)) {
+            gap++;
+        }
+    }
+}

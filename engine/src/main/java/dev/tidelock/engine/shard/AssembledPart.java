@@ -1,0 +1,158 @@
+package dev.tidelock.engine.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.engine.buffer.BufferEnd;
+import dev.tidelock.engine.buffer.Buffers;
+import dev.tidelock.engine.end.CellEnd;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.port.ClientLane;
+import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.port.SavingPorts;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Fragment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a deployment's regions and ends from its stored state, and takes them through its stages. */
+final class AssembledPart {
+    final LivePart live;
+    final PartStore store;
+
+    private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
+    private final List<OwnEnd> ends = new ArrayList<>();
+    private final Map<String, PortEnd> ports = new LinkedHashMap<>();
+    private final Buffers buffers;
+
+    AssembledPart(LivePart live) {
+        this.live = live;
+        this.store = live.store;
+        Map<String, Buffer> definitions = new HashMap<>();
+        store.part().buffers().forEach(buffer -> definitions.put(buffer.name(), buffer));
+        List<String> listed = store.part().savingPorts();
+        Set<String> savingPorts = listed == null ? null : Set.copyOf(listed);
+        for (Fragment fragment : store.part().fragments()) {
+            SavingPorts saving = new SavingPorts(fragment, savingPorts);
+            AssembledRegion region = new AssembledRegion(live, fragment, ends.size(), saving);
+            regions.put(region.id, region);
+            fragment.ends().forEach(end -> addEnd(region, saving, definitions));
+            region.schedule();
+        }
+        buffers = new Buffers(ends);
+        if (!live.isAlive()) {
+            live.account.close();
+        }
+        store.prepared()
+                .forEach(prepare -> region(prepare.round().region()).commit.recover(prepare));
+        store.pledges().forEach(pledge -> region(pledge.round().region()).commit.recover(pledge));
+        store.commits().forEach(commit -> region(commit.round().region()).commit.recover(commit));
+        if (live.isRunning()) {
+            forEachClient(ClientLane::start);
+        }
+        live.noteActivity();
+    }
+
+    AssembledRegion region(int id) {
+        return requireNonNull(regions.get(id));
+    }
+
+    List<OwnEnd> ends() {
+        return ends;
+    }
+
+    @Nullable
+    PortEnd port(String name) {
+        return ports.get(name);
+    }
+
+    boolean isDrained() {
+        return !live.isAlive()
+                || (!live.isRunning()
+                        && store.prepared().isEmpty()
+                        && store.pledges().isEmpty()
+                        && store.commits().isEmpty()
+                        && !buffers.haveItemsOnTheirWay());
+    }
+
+    void enter(Stage stage) {
+        if (store.stage() == stage || !live.isAlive()) {
+            return;
+        }
+        if (stage == Stage.DISCARDED) {
+            live.account.close();
+        }
+        forEachClient(ClientLane::saveChanges);
+        live.write(new Effect.Enter(stage));
+        if (stage == Stage.RUNNING) {
+            forEachClient(ClientLane::start);
+        } else {
+            regions.values().forEach(region -> region.commit.stop());
+            forEachClient(ClientLane::stop);
+        }
+        ends.forEach(LiveEnd::changed);
+        // A fragment with no ends of its own may have been offered a step while it was frozen.
+        regions.values().forEach(Region::schedule);
+    }
+
+    void remove() {
+        enter(Stage.DISCARDED);
+        live.remove();
+    }
+
+    Set<Integer> neighbours() {
+        Set<Integer> neighbours = new TreeSet<>(buffers.peers());
+        regions.values().forEach(region -> neighbours.addAll(region.negotiation.neighbours()));
+        return neighbours;
+    }
+
+    void greet(int neighbour) {
+        regions.values().forEach(region -> region.negotiation.greet(neighbour));
+        buffers.greet(neighbour);
+    }
+
+    void lose(int neighbour) {
+        regions.values().forEach(region -> region.negotiation.lose(neighbour));
+    }
+
+    void receive(int neighbour, Messages.Message message) {
+        switch (message.getBodyCase()) {
+            case ITEMS -> buffers.receive(message.getItems());
+            case CREDIT -> buffers.receive(message.getCredit());
+            case PREPARE -> region(message.getRegion()).commit.receive(message.getPrepare());
+            case NOTICE -> region(message.getRegion()).commit.receive(message.getNotice());
+            default -> region(message.getRegion()).negotiation.receive(neighbour, message);
+        }
+    }
+
+    private void forEachClient(Consumer<ClientLane> work) {
+        ports.values().forEach(port -> port.lanes().forEach(work));
+    }
+
+    private void addEnd(Region region, SavingPorts saving, Map<String, Buffer> definitions) {
+        EndStore stored = store.ends().get(ends.size());
+        String name = stored.end().name();
+        int index = region.own.ends.size();
+        OwnEnd end = switch (stored.end().kind()) {
+            case PUT, TAKE -> ports.computeIfAbsent(name, absent -> new PortEnd(stored, region, index, saving));
+            case PUSH, POP -> new BufferEnd(stored, region, index, requireNonNull(definitions.get(name)));
+            case CELL -> new CellEnd(stored, region, index);
+        };
+        ends.add(end);
+        region.own.ends.add(end);
+    }
+}

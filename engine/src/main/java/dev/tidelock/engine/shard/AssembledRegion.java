@@ -1,0 +1,72 @@
+package dev.tidelock.engine.shard;
+
+import dev.tidelock.engine.commit.CommitProtocol;
+import dev.tidelock.engine.commit.Topology;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.negotiate.Negotiation;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.port.SavingPorts;
+import dev.tidelock.model.Fragment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a region's ends, its {@link Negotiation} and its {@link CommitProtocol}. One that is not cut only plans. */
+final class AssembledRegion extends Region implements Topology {
+    final CommitProtocol commit;
+    final Negotiation negotiation;
+
+    AssembledRegion(LivePart part, Fragment fragment, int firstEnd, SavingPorts savingPorts) {
+        super(part, fragment, firstEnd);
+        this.commit = new CommitProtocol(this, this);
+        this.negotiation = new Negotiation(this, commit, savingPorts);
+    }
+
+    @Override
+    public void wake(LiveEnd end) {
+        negotiation.wake(end);
+    }
+
+    @Override
+    public void report(LiveEnd end) {
+        negotiation.report(end);
+    }
+
+    @Override
+    public void report(Lane lane) {
+        negotiation.report(lane);
+    }
+
+    @Override
+    public void roomChanged() {
+        commit.coordinator.reconsider();
+    }
+
+    @Override
+    public boolean coordinatesOthers() {
+        return negotiation.seesOthers();
+    }
+
+    @Override
+    public @Nullable Piece piece(int shard) {
+        return negotiation.piece(shard);
+    }
+
+    @Override
+    public List<Integer> path() {
+        return negotiation.path();
+    }
+
+    @Override
+    public void noteShortRound() {
+        negotiation.noteShortRound();
+    }
+
+    @Override
+    protected void run() {
+        commit.coordinator.decideReadyRounds();
+        negotiation.plan();
+    }
+}

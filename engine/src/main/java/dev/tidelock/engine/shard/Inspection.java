@@ -1,0 +1,120 @@
+package dev.tidelock.engine.shard;
+
+import dev.tidelock.automaton.Obstacle;
+import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.buffer.BufferEnd;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.negotiate.View;
+import dev.tidelock.engine.port.ClientLane;
+import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.model.End;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes a live part to operators. It changes nothing. */
+final class Inspection {
+    private static final int NO_SHARD = -1;
+
+    private Inspection() {}
+
+    static PartReport report(AssembledPart part) {
+        return new PartReport(
+                part.store.part().connector(),
+                part.live.deployment(),
+                !part.live.isRunning(),
+                part.isDrained(),
+                part.store.prepared().size(),
+                part.ends().stream().map(Inspection::report).toList());
+    }
+
+    static Explanation why(AssembledRegion region, int shard, End.Kind kind, String name) {
+        int askShard = region.path().size() == 1 ? NO_SHARD : region.path().getFirst();
+        Piece piece = region.piece(shard);
+        if (piece == null) {
+            return new Explanation(askShard, List.of(new Explanation.Cause(Explanation.Kind.UNREACHABLE, shard, "")));
+        }
+        View view = region.negotiation.view();
+        List<Explanation.Cause> causes = new ArrayList<>();
+        for (LiveEnd end : piece.ends) {
+            if (end.kind() == kind && end.definition.name().equals(name)) {
+                if (isObstructed(end)) {
+                    causes.add(cause(end));
+                }
+                if (end instanceof BufferEnd own && own.isCutOff()) {
+                    causes.add(new Explanation.Cause(Explanation.Kind.HALF_CUT_OFF, shard, name));
+                }
+                view.automaton.explain(end.viewIndex).forEach(obstacle -> causes.add(cause(view, shard, obstacle)));
+            }
+        }
+        return new Explanation(askShard, causes);
+    }
+
+    private static PartReport.EndReport report(OwnEnd end) {
+        List<PartReport.ClientReport> clients = new ArrayList<>();
+        long waiting = end.store.holdsValue() ? 1 : end.store.items().size();
+        if (end instanceof PortEnd port) {
+            for (ClientLane lane : port.lanes()) {
+                Ledger ledger = lane.ledger;
+                int count = lane.waiting.count();
+                long missingSeq = count > lane.arrived() ? ledger.nextSeq() + lane.arrived() : 0;
+                clients.add(new PartReport.ClientReport(
+                        ledger.client(), ledger.done(), ledger.nextSeq(), count, missingSeq, ledger.keptBytes()));
+                waiting += count;
+            }
+        }
+        int capacity = end instanceof BufferEnd buffered ? buffered.buffer.capacity() : 0;
+        Long nextItem = end instanceof BufferEnd buffered && buffered.isSplit()
+                ? end.store.items().end()
+                : null;
+        return new PartReport.EndReport(
+                end.region.id,
+                end.kind(),
+                end.definition.name(),
+                end.flowed,
+                waiting,
+                capacity,
+                end.isOverLimit(),
+                nextItem,
+                clients);
+    }
+
+    private static Explanation.Cause cause(View view, int shard, Obstacle obstacle) {
+        return switch (obstacle.kind()) {
+            case END -> cause(view.end(obstacle.end()));
+            case UNSEEN -> new Explanation.Cause(Explanation.Kind.UNREACHABLE, obstacle.shard(), "");
+            case STRUCTURE -> new Explanation.Cause(Explanation.Kind.STRUCTURE, shard, obstacle.detail());
+        };
+    }
+
+    private static Explanation.Cause cause(LiveEnd end) {
+        return new Explanation.Cause(causeKind(end), end.piece.shard(), end.definition.name());
+    }
+
+    private static Explanation.Kind causeKind(LiveEnd end) {
+        if (isOverLimit(end)) {
+            return Explanation.Kind.OVER_LIMIT;
+        }
+        if (isObstructed(end)) {
+            return Explanation.Kind.IN_DOUBT;
+        }
+        return switch (end.kind()) {
+            case PUT -> Explanation.Kind.NO_PUT;
+            case TAKE -> Explanation.Kind.NO_TAKE;
+            case PUSH -> Explanation.Kind.BUFFER_FULL;
+            case POP -> Explanation.Kind.BUFFER_EMPTY;
+            case CELL -> Explanation.Kind.IN_DOUBT;
+        };
+    }
+
+    private static boolean isObstructed(LiveEnd end) {
+        return end.knownOwner() != null || end.isBlocked() || isOverLimit(end);
+    }
+
+    private static boolean isOverLimit(LiveEnd end) {
+        return end.kind() != End.Kind.POP && end instanceof OwnEnd own && own.isOverLimit();
+    }
+}

@@ -1,0 +1,135 @@
+package dev.tidelock.engine.shard;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.link.Links;
+import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.port.PortSession;
+import dev.tidelock.engine.store.Store;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The engine: it takes a turn through the stages that {@link Context} lists. */
+final class Leader implements Engine {
+    private static final int REGION_RUNS = 16_384;
+    private static final long LONGEST_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Result(List<Frame> frames, @Nullable ByteString record, List<Runnable> afterCommit) implements Turn {
+        @Override
+        public void onCommit() {
+            afterCommit.forEach(Runnable::run);
+        }
+    }
+
+    private final Parts parts;
+    private final Context context;
+
+    Leader(Store store, long term, long nowNanos) {
+        parts = new Parts(store, term, nowNanos);
+        context = parts.context;
+    }
+
+    @Override
+    public Session open(String connector, String port, String client, boolean resume, Caller caller) {
+        PortSession session = new PortSession(context, caller);
+        PortEnd end = parts.port(connector, port);
+        if (end == null) {
+            session.fail(Problem.NO_SUCH_PORT, "shard " + context.shard() + " does not run " + connector + "/" + port);
+        } else {
+            session.open(end, client, resume);
+        }
+        return session;
+    }
+
+    @Override
+    public void receive(ByteString frame) {
+        context.links.receive(frame);
+    }
+
+    @Override
+    public int pass(byte[] frame, int offset, long nowNanos) {
+        int nextHop = context.links.pass(frame, offset, nowNanos);
+        if (nextHop != Links.NOT_PASSED) {
+            context.count(Counter.PARCELS_PASSED);
+        }
+        return nextHop;
+    }
+
+    @Override
+    public Turn turn(long nowNanos) {
+        work(nowNanos);
+        List<Turn.Frame> frames = speak(nowNanos);
+        return context.recordDueNanos() <= nowNanos
+                ? new Result(frames, context.journal.finishRecord(), context.takeAfterCommit())
+                : new Result(frames, null, List.of());
+    }
+
+    @Override
+    public Turn fire(long nowNanos) {
+        if (context.journal.isFull()) {
+            return relay(nowNanos);
+        }
+        work(nowNanos);
+        return new Result(speak(nowNanos), null, List.of());
+    }
+
+    @Override
+    public Turn relay(long nowNanos) {
+        listen(nowNanos);
+        return new Result(speak(nowNanos), null, List.of());
+    }
+
+    @Override
+    public long nextTurnNanos() {
+        long latestNanos = Math.min(context.recordDueNanos(), context.nowNanos + LONGEST_SLEEP_NANOS);
+        return context.hasWork() ? context.nowNanos : context.links.dueNanos(context.timers.dueNanos(latestNanos));
+    }
+
+    @Override
+    public Admin admin() {
+        return parts;
+    }
+
+    private void work(long nowNanos) {
+        listen(nowNanos);
+        context.timers.runDue(nowNanos);
+        for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
+            context.firing.remove().run();
+            if (context.journal.isFull()) {
+                break;
+            }
+        }
+        drain(context.sweeping);
+    }
+
+    private void listen(long nowNanos) {
+        context.nowNanos = nowNanos;
+        context.timers.start(nowNanos);
+        context.links.deliver(nowNanos);
+    }
+
+    private List<Turn.Frame> speak(long nowNanos) {
+        drain(context.reporting);
+        drain(context.closing);
+        context.timers.start(nowNanos);
+        List<Turn.Frame> frames = new ArrayList<>();
+        context.links.flush(nowNanos, (shard, bytes) -> frames.add(new Turn.Frame(shard, bytes)));
+        return frames;
+    }
+
+    private static void drain(Deque<Runnable> queue) {
+        while (!queue.isEmpty()) {
+            queue.remove().run();
+        }
+    }
+}

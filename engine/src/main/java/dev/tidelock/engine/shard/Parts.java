@@ -1,0 +1,257 @@
+package dev.tidelock.engine.shard;
+
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Delivery;
+import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.Move;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Shipment;
+import dev.tidelock.engine.Space;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.TracedStep;
+import dev.tidelock.engine.deploy.Arrivals;
+import dev.tidelock.engine.deploy.Stocks;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.link.Links;
+import dev.tidelock.engine.part.Budget;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.store.Store;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The deployments on one leader: adds and removes them, and passes each what its neighbours say. */
+final class Parts implements Admin, Links.Listener {
+    /** Up to this much, a stopped part's outcomes are cheaper to keep alone than with the part. */
+    private static final long LIGHT_BYTES = 256 << 10;
+
+    final Context context;
+    private final Budget budget;
+    private final Arrivals arrivals;
+    private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
+    private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
+
+    Parts(Store store, long term, long nowNanos) {
+        context = new Context(store, term, nowNanos, this);
+        budget = new Budget(context);
+        arrivals = new Arrivals(context.journal, this::start);
+        for (PartStore part : store.parts()) {
+            if (part.stage() == Stage.FILLING) {
+                arrivals.recover(part);
+            } else {
+                add(part);
+            }
+        }
+        keepLinks();
+    }
+
+    @Nullable
+    PortEnd port(String connector, String port) {
+        for (AssembledPart part : byConnector.getOrDefault(connector, List.of())) {
+            if (part.live.isRunning()) {
+                return part.port(port);
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void linkUp(int peer) {
+        alive().forEach(part -> part.greet(peer));
+    }
+
+    @Override
+    public void linkDown(int peer) {
+        context.count(Counter.LINKS_LOST);
+        alive().forEach(part -> part.lose(peer));
+    }
+
+    /** A part that is installed later greets its neighbours, so nothing is lost by dropping what comes before. */
+    @Override
+    public void receive(int peer, Messages.Message message) {
+        AssembledPart part = parts.get(message.getDeployment());
+        if (part != null && part.live.isAlive()) {
+            part.receive(peer, message);
+        }
+    }
+
+    @Override
+    public void install(Delivery delivery, Consumer<Delivery.Receipt> saved) {
+        Delivery.Receipt receipt =
+                parts.containsKey(delivery.deployment()) ? Delivery.Receipt.STARTED : arrivals.accept(delivery);
+        context.afterCommit(() -> saved.accept(receipt));
+    }
+
+    @Override
+    public void freeze(long deployment, boolean frozen, Runnable saved) {
+        change(deployment, saved, part -> part.enter(frozen ? Stage.FROZEN : Stage.RUNNING));
+    }
+
+    @Override
+    public void count(long deployment, Consumer<List<Stock>> saved) {
+        AssembledPart part = parts.get(deployment);
+        List<Stock> stocks = part == null ? List.of() : Stocks.count(part.store);
+        context.afterCommit(() -> saved.accept(stocks));
+    }
+
+    @Override
+    public Space space(long deployment) {
+        AssembledPart part = parts.get(deployment);
+        return budget.space(part == null ? null : part.live.account);
+    }
+
+    @Override
+    public boolean export(long deployment, List<Move> moves, Consumer<Shipment> saved) {
+        AssembledPart part = parts.get(deployment);
+        Shipment shipment = part == null ? null : Stocks.export(part.store, moves);
+        if (shipment != null) {
+            context.afterCommit(() -> saved.accept(shipment));
+        }
+        return shipment != null;
+    }
+
+    @Override
+    public void discard(long deployment, Runnable saved) {
+        change(deployment, saved, part -> {
+            part.enter(Stage.DISCARDED);
+            Stocks.discard(part.store, part.live::write);
+        });
+    }
+
+    @Override
+    public void retire(long deployment, Runnable saved) {
+        change(deployment, saved, part -> {
+            Part definition = part.store.part();
+            long bytes =
+                    Stocks.count(part.store).stream().mapToLong(Stock::bytes).sum();
+            Stocks.withdraw(part.store, part.live::write);
+            if (definition.fragments().isEmpty() || bytes > LIGHT_BYTES) {
+                return;
+            }
+            List<Effect.Orphan> outcomes = Stocks.orphans(part.store);
+            remove(part);
+            if (!outcomes.isEmpty()) {
+                AssembledPart bare = add(context.journal.install(new Part(
+                        definition.connector(), deployment, definition.shard(), List.of(), List.of(), List.of())));
+                outcomes.forEach(bare.live::write);
+                bare.enter(Stage.DISCARDED);
+            }
+        });
+    }
+
+    @Override
+    public void remove(long deployment, Runnable saved) {
+        arrivals.remove(deployment);
+        change(deployment, saved, this::remove);
+    }
+
+    @Override
+    public List<PartReport> report() {
+        return parts.values().stream().map(Inspection::report).toList();
+    }
+
+    @Override
+    public void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved) {
+        List<Value> found = new ArrayList<>();
+        AssembledPart part = parts.get(deployment);
+        for (OwnEnd end : part == null ? List.<OwnEnd>of() : part.ends()) {
+            if (end.kind() == End.Kind.POP && end.definition.name().equals(buffer)) {
+                var items = end.store.items();
+                for (long index = items.start(); index < items.end() && found.size() < limit; index++) {
+                    found.add(items.at(index));
+                }
+            }
+        }
+        context.afterCommit(() -> saved.accept(found));
+    }
+
+    @Override
+    public Explanation why(long deployment, int region, int shard, End.Kind kind, String name) {
+        AssembledPart part = parts.get(deployment);
+        return part == null || !part.live.isRunning()
+                ? new Explanation(
+                        -1,
+                        List.of(new Explanation.Cause(
+                                Explanation.Kind.STRUCTURE, context.shard(), "the connector is being changed")))
+                : Inspection.why(part.region(region), shard, kind, name);
+    }
+
+    @Override
+    public Runnable trace(long deployment, Consumer<TracedStep> listener) {
+        AssembledPart part = parts.get(deployment);
+        if (part == null) {
+            return () -> {};
+        }
+        part.live.tracers.add(listener);
+        return () -> part.live.tracers.remove(listener);
+    }
+
+    @Override
+    public void limitStoredBytes(long bytes) {
+        budget.limit(bytes);
+    }
+
+    @Override
+    public Map<String, Long> counters() {
+        return context.counters();
+    }
+
+    private void change(long deployment, Runnable saved, Consumer<AssembledPart> change) {
+        AssembledPart part = parts.get(deployment);
+        if (part != null) {
+            change.accept(part);
+            keepLinks();
+        }
+        context.afterCommit(saved);
+    }
+
+    private void start(PartStore store) {
+        AssembledPart part = add(store);
+        keepLinks();
+        part.neighbours().forEach(part::greet);
+    }
+
+    private void remove(AssembledPart part) {
+        part.remove();
+        parts.remove(part.live.deployment());
+        byConnector.computeIfPresent(part.store.part().connector(), (_, deployments) -> {
+            deployments.remove(part);
+            return deployments.isEmpty() ? null : deployments;
+        });
+    }
+
+    private AssembledPart add(PartStore store) {
+        AssembledPart part = new AssembledPart(new LivePart(context, budget, store));
+        parts.put(part.live.deployment(), part);
+        byConnector
+                .computeIfAbsent(store.part().connector(), name -> new ArrayList<>())
+                .add(part);
+        return part;
+    }
+
+    private List<AssembledPart> alive() {
+        return parts.values().stream().filter(part -> part.live.isAlive()).toList();
+    }
+
+    private void keepLinks() {
+        Set<Integer> neighbours = new TreeSet<>();
+        alive().forEach(part -> neighbours.addAll(part.neighbours()));
+        context.links.keep(neighbours, context.nowNanos);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tidelock.engine.turn;
+
+import dev.tidelock.engine.link.Links;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** What everything in one engine shares: the time, the journal, the links, and the stages of a turn. */
+public final class Context {
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final int LINGERING_BYTES = 64 << 10;
+
+    public final Chain self;
+    public final Journal journal;
+    public final Links links;
+    public final Timers timers = new Timers();
+
+    /** Regions that may be able to fire. */
+    public final Deque<Runnable> firing = new ArrayDeque<>();
+
+    /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */
+    public final Deque<Runnable> sweeping = new ArrayDeque<>();
+
+    /** Prepares, standings and offers, which sum up the turn. */
+    public final Deque<Runnable> reporting = new ArrayDeque<>();
+
+    /**
+     * Notices, and answers that are durable already. They follow the offers, so that a coordinator which hears that its
+     * round is over has also heard what the round left behind.
+     */
+    public final Deque<Runnable> closing = new ArrayDeque<>();
+
+    private final Map<Counter, long[]> counts = new EnumMap<>(Counter.class);
+
+    /** Far enough back that whatever has waited since before this term still has a positive ticket. */
+    private final long ticketOriginNanos;
+
+    private List<Runnable> afterCommit = new ArrayList<>();
+    private boolean recordIsUrgent;
+    private long lingerUntilNanos = Long.MAX_VALUE;
+    private long recordsCut;
+    private long recordsSaved;
+    private long tickets;
+    private long rounds;
+    public long nowNanos;
+
+    public Context(Store store, long term, long nowNanos, Links.Listener listener) {
+        this.self = new Chain(store.shard(), term);
+        this.journal = new Journal(store);
+        this.links = new Links(store.shard(), term, listener);
+
+        this.nowNanos = nowNanos;
+        this.ticketOriginNanos = nowNanos - Long.MAX_VALUE / 2;
+    }
+
+    public int shard() {
+        return self.shard();
+    }
+
+    /** The clock by which requests are served longest-waiting first. It follows the time, and never gives a tie. */
+    public long ticket() {
+        tickets = Math.max(tickets + 1, nowNanos - ticketOriginNanos);
+        return tickets;
+    }
+
+    public RoundId newRound(int region) {
+        return new RoundId(region, self.shard(), self.term(), ++rounds);
+    }
+
+    /** Runs once everything that this engine has done so far is committed. Whatever states an outcome waits here. */
+    public void afterCommit(Runnable work) {
+        afterCommit(true, work);
+    }
+
+    /** What is not urgent waits a little for a record that is cut anyway, since each costs three fsyncs. */
+    public void afterCommit(boolean urgent, Runnable work) {
+        afterCommit.add(work);
+        recordIsUrgent |= urgent;
+    }
+
+    /** Has the record cut as soon as may be, though nobody waits to hear of it. */
+    public void hurryRecord() {
+        recordIsUrgent = true;
+    }
+
+    /** The number of the record that effects are joining now. */
+    public long openRecord() {
+        return recordsCut + 1;
+    }
+
+    public boolean isSaved(long record) {
+        return record <= recordsSaved;
+    }
+
+    /** When the next record should be cut; never, if there is nothing to save. */
+    public long recordDueNanos() {
+        if (recordIsUrgent || journal.size() > LINGERING_BYTES) {
+            return nowNanos;
+        }
+        if (!afterCommit.isEmpty() || !journal.isEmpty()) {
+            lingerUntilNanos = Math.min(lingerUntilNanos, nowNanos + LINGER_NANOS);
+        }
+        return lingerUntilNanos;
+    }
+
+    /** Takes the work that waits for the record that is being cut. */
+    public List<Runnable> takeAfterCommit() {
+        recordsCut++;
+        recordIsUrgent = false;
+        lingerUntilNanos = Long.MAX_VALUE;
+        afterCommit.add(() -> recordsSaved++);
+        List<Runnable> taken = afterCommit;
+        afterCommit = new ArrayList<>();
+        return taken;
+    }
+
+    public boolean hasWork() {
+        return !(firing.isEmpty()
+                && sweeping.isEmpty()
+                && reporting.isEmpty()
+                && closing.isEmpty()
+                && !timers.hasUnstarted());
+    }
+
+    public void count(Counter counter) {
+        counts.computeIfAbsent(counter, absent -> new long[1])[0]++;
+    }
+
+    public Map<String, Long> counters() {
+        Map<String, Long> counters = new TreeMap<>();
+        for (Counter counter : Counter.values()) {
+            counters.put(counter.name().toLowerCase(Locale.ROOT), counts.getOrDefault(counter, new long[1])[0]);
+        }
+        return counters;
+    }
+}

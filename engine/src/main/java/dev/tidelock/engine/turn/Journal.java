@@ -1,0 +1,77 @@
+package dev.tidelock.engine.turn;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.RecordWriter;
+import dev.tidelock.engine.store.Store;
+import dev.tidelock.model.Json;
+import dev.tidelock.model.Part;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's way to change durable state: each effect applies at once, and joins the turn's record. */
+public final class Journal {
+    /** A turn stops firing here, so that one record stays small and new requests are heard. */
+    private static final int RECORD_BYTES = 4 << 20;
+
+    private static final int STEP_NUMBER_BITS = 46;
+    private static final long STEPS_RESERVED_AT_ONCE = 1 << 20;
+
+    private final Store store;
+    private final RecordWriter record = new RecordWriter();
+    private @Nullable PartStore selected;
+    private long nextStep;
+
+    Journal(Store store) {
+        this.store = store;
+        this.nextStep = store.stepLimit();
+    }
+
+    public static boolean isNegotiated(long stepId) {
+        return (stepId & 1) != 0;
+    }
+
+    /** A step id is the shard, a number that no earlier term can have saved, and whether the step crosses a cut. */
+    public long newStepId(boolean negotiated) {
+        if (++nextStep >= store.stepLimit()) {
+            write(new Effect.ReserveSteps(nextStep + STEPS_RESERVED_AT_ONCE));
+        }
+        return ((((long) store.shard() << STEP_NUMBER_BITS) | nextStep) << 1) | (negotiated ? 1 : 0);
+    }
+
+    public PartStore install(Part part) {
+        write(new Effect.Install(part, Json.write(part)));
+        selected = store.part(part.deployment());
+        return selected;
+    }
+
+    public void write(PartStore part, Effect effect) {
+        if (selected != part) {
+            selected = part;
+            write(new Effect.Select(part.part().deployment()));
+        }
+        write(effect);
+    }
+
+    boolean isEmpty() {
+        return record.isEmpty();
+    }
+
+    public boolean isFull() {
+        return size() > RECORD_BYTES;
+    }
+
+    int size() {
+        return record.size();
+    }
+
+    public ByteString finishRecord() {
+        selected = null;
+        return record.finish();
+    }
+
+    private void write(Effect effect) {
+        store.apply(effect);
+        record.write(effect);
+    }
+}
