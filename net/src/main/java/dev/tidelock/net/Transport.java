@@ -40,9 +40,6 @@ public interface Transport extends Messenger, AutoCloseable {
     /** Adds or changes an entry of the address book. A server that has dialled this one needs no entry. */
     void setAddress(String serverId, String address);
 
-    /** Forgets a server and closes the connection to it. */
-    void removeAddress(String serverId);
-
     /**
      * Learns the id of the server at HOST:PORT, such as a seed, and enters it in the address book. Fails with an
      * {@link IOException} that says why, if nobody answers or it belongs to another cluster.

@@ -59,7 +59,7 @@ final class TestProxy implements AutoCloseable {
         serverByPort.put(HostAndPort.fromString(address).getPort(), serverId);
     }
 
-    /** Takes the ids of the dialler and its target. A connection that has lost a byte never works again. */
+    /** Takes the ids of the sender and the receiver. A direction that has lost a byte never works again. */
     void cut(BiPredicate<String, String> fromAndTo) {
         cut = fromAndTo;
     }
@@ -92,7 +92,7 @@ final class TestProxy implements AutoCloseable {
             sockets.add(target);
             client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
             relay(client, target, from, to);
-            relay(target, client, from, to);
+            relay(target, client, to, from);
         } catch (IOException e) {
             client.close();
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssertAlternative;
 import org.jspecify.annotations.Nullable;
@@ -227,8 +229,8 @@ class TransportTest {
         a.onPeerLost(lost::add);
         assertAnswers(a, "b");
         b.close();
-        // One report for each direction's connection. A request sent between the two fails with the second.
-        eventually(() -> assertThat(lost).containsExactly("b", "b"));
+        eventually(() -> assertThat(lost).containsExactly("b"));
+        assertThat(a.suspectedFromNanos("b")).isLessThan(loop.nowNanos());
         failureOf(ping(a, "b")).withMessageContaining("refused");
         start("b");
         assertAnswers(a, "b");
@@ -248,19 +250,100 @@ class TransportTest {
     }
 
     @Test
-    void aRequestWhoseReplyWasLostFailsOnceThePeerIsHeardAgain() throws IOException {
+    void aRequestWhoseReplyWasLostFailsBeforeItsDeadline() throws IOException {
         try (var proxy = new TestProxy(Duration.ZERO)) {
             Transport a = start("a", null, proxy);
-            Transport b = start("b", null, proxy);
-            var gaveUp = new CompletableFuture<String>();
-            b.onPeerLost(gaveUp::complete);
+            start("b", null, proxy);
+            assertAnswers(a, "b");
             proxy.cut((from, _) -> from.equals("b"));
-            var unanswered = ping(a, "b");
-            assertThat(gaveUp).succeedsWithin(PATIENCE);
+            failureOf(ping(a, "b")).isInstanceOf(IOException.class);
             proxy.heal();
             assertAnswers(a, "b");
-            failureOf(unanswered).withMessageContaining("may have been lost");
         }
+    }
+
+    @Test
+    void serversThatDialEachOtherAtOnceLoseNothing() throws IOException {
+        try (var proxy = new TestProxy(Duration.ofMillis(4))) {
+            List<String> lost = new CopyOnWriteArrayList<>();
+            List<List<Byte>> inboxes = new ArrayList<>();
+            List<Byte> sent = IntStream.range(0, 20).mapToObj(i -> (byte) i).toList();
+            for (int pair = 0; pair < 20; pair++) {
+                List<Transport> both = List.of(start("a" + pair, null, proxy), start("b" + pair, null, proxy));
+                both.getLast().setAddress("a" + pair, both.getFirst().address());
+                for (Transport transport : both) {
+                    List<Byte> inbox = new CopyOnWriteArrayList<>();
+                    inboxes.add(inbox);
+                    transport.onMessage(1, (_, message) -> inbox.add(message[0]));
+                    transport.onPeerLost(lost::add);
+                }
+                // The two take turns to be first, by a lead that sweeps across the handshake.
+                List<Transport> order = pair % 2 == 0 ? both : both.reversed();
+                for (byte number : sent) {
+                    order.getFirst().send(order.getLast().serverId(), 1, new byte[] {number});
+                    LockSupport.parkNanos(number == 0 ? pair * 400_000L : 500_000);
+                    order.getLast().send(order.getFirst().serverId(), 1, new byte[] {number});
+                }
+            }
+            eventually(() -> assertThat(inboxes).containsOnly(sent));
+            assertThat(lost).isEmpty();
+        }
+    }
+
+    @Test
+    void aRestartedServerReplacesAConnectionWhoseEndWasNeverSeen() throws IOException {
+        for (List<String> ids : List.of(List.of("a", "b"), List.of("d", "c"))) {
+            try (var proxy = new TestProxy(Duration.ZERO)) {
+                Transport stayer = start(ids.getFirst(), null, proxy);
+                Transport first = start(ids.getLast(), null, proxy);
+                List<String> lost = new CopyOnWriteArrayList<>();
+                stayer.onPeerLost(lost::add);
+                assertAnswers(stayer, first.serverId());
+                proxy.isolate(first.serverId());
+                first.close();
+                int port = HostAndPort.fromString(first.address()).getPort();
+                Transport second = start(new TransportOptions(
+                        "harbour", first.serverId(), new InetSocketAddress(InetAddress.getLoopbackAddress(), port)));
+                second.setAddress(stayer.serverId(), stayer.address());
+                assertThat(ping(second, stayer.serverId())).succeedsWithin(PATIENCE);
+                assertThat(lost).containsExactly(first.serverId());
+            }
+        }
+    }
+
+    @Test
+    void aServerThatOnlyListensIsTrustedUntilItIsCutOff() throws IOException {
+        try (var proxy = new TestProxy(Duration.ZERO)) {
+            Transport a = start("a", null, proxy);
+            start("b", null, proxy);
+            List<String> lost = new CopyOnWriteArrayList<>();
+            a.onPeerLost(lost::add);
+            assertAnswers(a, "b");
+            Await.throughout(Duration.ofSeconds(2), () -> {
+                a.send("b", 1, PING);
+                assertThat(loop.nowNanos()).isLessThan(a.suspectedFromNanos("b"));
+            });
+            proxy.isolate("b");
+            eventually(() -> {
+                a.send("b", 1, PING);
+                assertThat(a.suspectedFromNanos("b")).isLessThan(loop.nowNanos());
+            });
+            assertThat(lost).isEmpty();
+        }
+    }
+
+    @Test
+    void aStallOfThisServerCastsNoSuspicion() throws IOException {
+        Transport a = start("a");
+        start("b");
+        assertAnswers(a, "b");
+        var trusted = CompletableFuture.supplyAsync(
+                () -> {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+                    return loop.nowNanos() < a.suspectedFromNanos("b");
+                },
+                loop);
+        assertThat(trusted).succeedsWithin(PATIENCE).isEqualTo(true);
     }
 
     @Test

@@ -13,9 +13,10 @@ import java.util.Set;
  * @param blocked links on which nothing moves
  */
 public record Network(Map<InetSocketAddress, String> serversByAddress, Map<Link, Duration> delays, Set<Link> blocked) {
-    /**
-     * The connections that server {@code from} dials to server {@code to}. A server sends only on connections that it
-     * dialled, so blocking a link silences one direction and leaves the other whole, handshakes included.
-     */
-    public record Link(String from, String to) {}
+    /** What server {@code from} sends to server {@code to}, whichever of them dialled the connection. */
+    public record Link(String from, String to) {
+        Link reversed() {
+            return new Link(to, from);
+        }
+    }
 }

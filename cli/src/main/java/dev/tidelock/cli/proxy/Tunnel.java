@@ -108,12 +108,12 @@ final class Tunnel extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private void join(Link link, Channel target, long delayNanos) {
         DelayLine forth = new DelayLine(dialler, target, delayNanos, () -> proxy.isBlocked(link));
-        DelayLine back = new DelayLine(target, dialler, delayNanos, () -> proxy.isBlocked(link));
+        DelayLine back = new DelayLine(target, dialler, delayNanos, () -> proxy.isBlocked(link.reversed()));
         resume = () -> {
             forth.deliver();
             back.deliver();
             // Only now is a tunnel that closed during a partition rid of what it held.
-            if (!dialler.isOpen() && !target.isOpen() && !proxy.isBlocked(link)) {
+            if (!dialler.isOpen() && !target.isOpen() && !proxy.isBlocked(link) && !proxy.isBlocked(link.reversed())) {
                 proxy.forget(this);
             }
         };

@@ -75,6 +75,8 @@ class FaultProxyTest {
         try (Socket accepted = b.accept()) {
             block(Set.of(A_TO_B));
             try (dialled) {
+                accepted.getOutputStream().write(6);
+                assertThat(dialled.getInputStream().read()).isEqualTo(6);
                 dialled.getOutputStream().write(7);
             }
             assertSilent(accepted);
@@ -83,6 +85,8 @@ class FaultProxyTest {
                     Socket reverseAccepted = a.accept()) {
                 reverse.getOutputStream().write(8);
                 assertThat(reverseAccepted.getInputStream().read()).isEqualTo(8);
+                reverseAccepted.getOutputStream().write(9);
+                assertSilent(reverse);
             }
 
             block(Set.of());

@@ -2,7 +2,11 @@ package dev.tidelock.net.tcp;
 
 import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -12,41 +16,65 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What both ends of a connection do: wait a limited time for the other's hello, check it, and close on any error. */
+/** What both ends of a connection do: exchange hellos, get established in time, and close on any error. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches exceptionCaught.
 abstract class Connection extends ByteToMessageDecoder {
     private static final long SLOW_HANDSHAKE_MILLIS = 8000;
 
     final NettyTransport transport;
-    private final long helloTimeoutMillis;
+    private final long timeoutMillis;
     private @Nullable Hello hello;
     private @Nullable String failure;
-    private boolean added;
+    private @Nullable ChannelHandlerContext context;
     private boolean slowHandshakeAllowed;
     private @Nullable Future<?> timer;
 
-    Connection(NettyTransport transport, long helloTimeoutMillis) {
+    Connection(NettyTransport transport, long timeoutMillis) {
         this.transport = transport;
-        this.helloTimeoutMillis = helloTimeoutMillis;
+        this.timeoutMillis = timeoutMillis;
     }
 
-    abstract void greeted(ChannelHandlerContext context, Hello hello) throws IOException;
+    static void configure(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config()
+                .setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 512 << 10))
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10));
+    }
 
-    abstract void received(ChannelHandlerContext context, Hello hello, ByteBuf input) throws IOException;
+    abstract void greeted(Hello hello) throws IOException;
+
+    abstract void received(Hello hello, ByteBuf input) throws IOException;
 
     /** Called once, also when the connection never came about. */
     abstract void ended(String reason);
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        added = true;
+        this.context = context;
         transport.channels.add(context.channel());
-        awaitHello(context, helloTimeoutMillis);
+        limit(context, timeoutMillis);
         // Deferred, because a refused connection closes before its cause is reported.
         context.channel().closeFuture().addListener(_ -> {
             Objects.requireNonNull(timer).cancel(false);
             context.executor().execute(() -> ended(Objects.requireNonNullElse(failure, "the connection closed")));
         });
+        if (isClosed()) {
+            context.close();
+        }
+    }
+
+    final ChannelHandlerContext context() {
+        return Objects.requireNonNull(context);
+    }
+
+    final void sayHello(long losses) throws IOException {
+        context().writeAndFlush(transport.hello(losses).encode(context().alloc()));
+    }
+
+    /** Lifts the time limit. */
+    final void establish() {
+        Objects.requireNonNull(timer).cancel(false);
     }
 
     /**
@@ -57,13 +85,13 @@ abstract class Connection extends ByteToMessageDecoder {
         slowHandshakeAllowed = true;
     }
 
-    private void awaitHello(ChannelHandlerContext context, long millis) {
+    private void limit(ChannelHandlerContext context, long millis) {
         Runnable expire = () -> {
             if (hello == null && slowHandshakeAllowed && context.channel().isActive()) {
                 slowHandshakeAllowed = false;
-                awaitHello(context, SLOW_HANDSHAKE_MILLIS);
-            } else if (hello == null) {
-                fail(context, "it did not answer in time");
+                limit(context, SLOW_HANDSHAKE_MILLIS);
+            } else {
+                close("it did not answer in time");
             }
         };
         timer = context.executor().schedule(expire, millis, TimeUnit.MILLISECONDS);
@@ -72,16 +100,16 @@ abstract class Connection extends ByteToMessageDecoder {
     @Override
     protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused)
             throws IOException, GeneralSecurityException {
-        if (failure != null) {
+        if (isClosed()) {
             input.skipBytes(input.readableBytes());
         } else if (hello != null) {
             hello.requireCluster(transport.clusterId());
-            received(context, hello, input);
+            received(hello, input);
         } else {
             MutualTls.requireServerCertificate(context.pipeline());
             hello = Hello.decode(input);
             if (hello != null) {
-                greeted(context, hello);
+                greeted(hello);
             }
         }
     }
@@ -93,7 +121,7 @@ abstract class Connection extends ByteToMessageDecoder {
     }
 
     final boolean wasAdded() {
-        return added;
+        return context != null;
     }
 
     final void explain(Throwable cause) {
@@ -105,7 +133,17 @@ abstract class Connection extends ByteToMessageDecoder {
         }
     }
 
-    final void fail(ChannelHandlerContext context, String reason) {
-        exceptionCaught(context, new IOException(reason));
+    final boolean isClosed() {
+        return failure != null;
+    }
+
+    /** Nothing more is received. It may be called before there is a socket. */
+    final void close(String reason) {
+        if (failure == null) {
+            failure = reason;
+        }
+        if (context != null) {
+            context.close();
+        }
     }
 }

@@ -6,9 +6,7 @@ import dev.tidelock.net.TransportOptions;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.resolver.NoopAddressResolverGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -21,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Opens sockets to other servers: directly or through the proxy, with or without TLS. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends the connection, which reports it.
 final class Dialler {
-    private static final WriteBufferWaterMark WRITE_AHEAD = new WriteBufferWaterMark(128 << 10, 512 << 10);
-
     /** Looking up a name blocks, which an event loop must not. */
     private static final ExecutorService RESOLVERS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("peer-resolver", true));
@@ -35,7 +31,7 @@ final class Dialler {
         this.tls = tls;
     }
 
-    void dial(String address, EventLoop loop, DialledConnection connection) {
+    void dial(String address, EventLoop loop, Connection connection) {
         CompletableFuture.supplyAsync(() -> resolve(address), RESOLVERS)
                 .whenCompleteAsync(
                         (target, failure) -> {
@@ -61,18 +57,16 @@ final class Dialler {
         return resolved;
     }
 
-    private void connect(InetSocketAddress target, EventLoop loop, DialledConnection connection) {
+    private void connect(InetSocketAddress target, EventLoop loop, Connection connection) {
         var initializer = new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                Connection.configure(channel);
                 if (options.proxy() != null) {
                     channel.pipeline().addLast(new HttpProxyHandler(options.proxy(), options.serverId(), ""));
                 }
                 if (tls != null) {
-                    var handler = tls.dial(channel.alloc());
-                    // A peer that is given up will not read a farewell.
-                    handler.setCloseNotifyFlushTimeoutMillis(1);
-                    channel.pipeline().addLast(handler);
+                    channel.pipeline().addLast(tls.dial(channel.alloc()));
                     // A proxy accepts the socket whether or not the server is there.
                     if (options.proxy() == null) {
                         connection.allowSlowHandshake();
@@ -85,8 +79,6 @@ final class Dialler {
                 .group(loop)
                 .channel(Sockets.dialling())
                 .resolver(NoopAddressResolverGroup.INSTANCE)
-                .option(ChannelOption.TCP_NODELAY, true)
-                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_AHEAD)
                 .handler(initializer)
                 .connect(target);
         connecting.addListener(result -> {

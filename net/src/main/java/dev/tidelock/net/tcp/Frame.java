@@ -17,7 +17,14 @@ record Frame(int channel, Kind kind, long requestId, ByteString payload, byte[] 
         this(channel, kind, requestId, payload, new byte[0]);
     }
 
-    static final int CHANNELS = 256;
+    Frame asReceived() {
+        return new Frame(channel, kind, requestId, payload.toByteArray());
+    }
+
+    /** A byte between chunks, in place of a channel, that says only that its sender is listening. */
+    static final int RECEIPT = 255;
+
+    static final int CHANNELS = RECEIPT;
     static final int CHUNK_HEADER_BYTES = 18;
 
     enum Kind {

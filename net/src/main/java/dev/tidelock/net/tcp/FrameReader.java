@@ -24,10 +24,18 @@ final class FrameReader {
         }
     }
 
+    /** Consumes the receipts that come next, and returns whether that was all the input. */
+    boolean skipReceipts(ByteBuf input) {
+        while (current == null && input.isReadable() && input.getUnsignedByte(input.readerIndex()) == Frame.RECEIPT) {
+            input.skipBytes(1);
+        }
+        return !input.isReadable();
+    }
+
     /** The next whole frame; or null, once it has consumed everything but an incomplete header. */
     @Nullable
     Frame next(ByteBuf input) throws IOException {
-        while (current != null ? input.isReadable() : input.readableBytes() >= Frame.CHUNK_HEADER_BYTES) {
+        while (!skipReceipts(input) && (current != null || input.readableBytes() >= Frame.CHUNK_HEADER_BYTES)) {
             Partial partial = current != null ? current : readHeader(input);
             int length = Math.min(leftOfChunk, input.readableBytes());
             input.readBytes(partial.frame.array(), partial.filled, length);

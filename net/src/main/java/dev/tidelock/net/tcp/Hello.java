@@ -10,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first thing that each side of a connection says, the dialler first.
  *
- * @param lostRepliesUpTo replies to the receiver's requests up to this id may have been dropped
+ * @param run differs each time that the sender starts
+ * @param losses how many of this run's connections to the receiver have ended or failed
  */
-record Hello(String clusterId, String serverId, String address, long lostRepliesUpTo) {
+record Hello(String clusterId, String serverId, String address, long run, long losses) {
+    /** In place of the losses, on a connection that will carry no messages. */
+    static final long ONLY_ASKING = -1;
+
     private static final int MAGIC = 0x544c4b50;
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int PREFIX_BYTES = 8;
 
     ByteBuf encode(ByteBufAllocator allocator) throws IOException {
@@ -23,7 +27,8 @@ record Hello(String clusterId, String serverId, String address, long lostReplies
             output.writeUTF(clusterId);
             output.writeUTF(serverId);
             output.writeUTF(address);
-            output.writeLong(lostRepliesUpTo);
+            output.writeLong(run);
+            output.writeLong(losses);
         }
         return buffer.setShort(PREFIX_BYTES - Short.BYTES, buffer.readableBytes() - PREFIX_BYTES);
     }
@@ -46,12 +51,21 @@ record Hello(String clusterId, String serverId, String address, long lostReplies
             return null;
         }
         try (var input = new ByteBufInputStream(buffer.skipBytes(PREFIX_BYTES).readSlice(length))) {
-            return new Hello(input.readUTF(), input.readUTF(), input.readUTF(), input.readLong());
+            return new Hello(input.readUTF(), input.readUTF(), input.readUTF(), input.readLong(), input.readLong());
         }
     }
 
+    /** Whether the sender has given up the connection on which it said the other hello. */
+    boolean supersedes(@Nullable Hello other) {
+        return other == null || run != other.run || losses > other.losses;
+    }
+
+    boolean suits(String ownClusterId) {
+        return clusterId.isEmpty() || ownClusterId.isEmpty() || clusterId.equals(ownClusterId);
+    }
+
     void requireCluster(String ownClusterId) throws IOException {
-        if (!clusterId.isEmpty() && !ownClusterId.isEmpty() && !clusterId.equals(ownClusterId)) {
+        if (!suits(ownClusterId)) {
             throw new IOException("it belongs to cluster " + clusterId + ", not " + ownClusterId);
         }
     }

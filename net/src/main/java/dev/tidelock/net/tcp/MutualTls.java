@@ -38,11 +38,18 @@ record MutualTls(SslContext accepting, SslContext dialling) {
     }
 
     SslHandler accept(ByteBufAllocator allocator) {
-        return accepting.newHandler(allocator, HANDSHAKES);
+        return handler(accepting, allocator);
     }
 
     SslHandler dial(ByteBufAllocator allocator) {
-        return dialling.newHandler(allocator, HANDSHAKES);
+        return handler(dialling, allocator);
+    }
+
+    private static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
+        SslHandler handler = context.newHandler(allocator, HANDSHAKES);
+        // A peer that is given up will not read a farewell.
+        handler.setCloseNotifyFlushTimeoutMillis(1);
+        return handler;
     }
 
     private static Executor handshakeThreads() {

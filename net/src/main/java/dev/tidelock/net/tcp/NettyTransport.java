@@ -8,20 +8,20 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.net.Loop;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
+import dev.tidelock.net.StallLog;
 import dev.tidelock.net.Stalls;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,35 +30,43 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The transport over TCP. A server sends, replies included, only on connections that it dialled itself. */
+/** The transport over TCP. It has one connection to each peer, and one tick that watches them all. */
 public final class NettyTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
 
     private final String serverId;
     private final String address;
-    private final ServerLoop loops;
+    private final ServerLoop loop;
     final ChannelGroup channels;
-    volatile boolean closed;
     private final Dialler dialler;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<Integer, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
     private final Map<Integer, RequestHandler> requestHandlers = new ConcurrentHashMap<>();
     private final List<Consumer<String>> lossListeners = new CopyOnWriteArrayList<>();
     private final Stalls stalls = new Stalls(System::nanoTime);
+    private final StallLog stallLog = new StallLog("This server");
+    private final long run = new SecureRandom().nextLong();
+    private final WakingClock clock;
+    private final Loop.Alarm ticks;
     private volatile String clusterId;
+    private volatile boolean closed;
+    private long collectedMillis = StallLog.collectingMillis();
 
     public NettyTransport(ServerLoop loop, TransportOptions options) throws IOException {
         serverId = options.serverId();
         clusterId = options.clusterId();
         MutualTls tls = options.tls() == null ? null : MutualTls.load(options.tls());
         dialler = new Dialler(options, tls);
-        loops = loop;
+        this.loop = loop;
+        clock = new WakingClock(loop::nowNanos);
+        ticks = loop.alarm(this::tick);
         channels = new DefaultChannelGroup(loop, true);
         Channel listener = listen(options.listen(), tls);
         int port = ((InetSocketAddress) listener.localAddress()).getPort();
@@ -66,25 +74,23 @@ public final class NettyTransport implements Transport {
                 options.advertisedAddress(),
                 HostAndPort.fromParts(options.listen().getHostString(), port).toString());
         listener.config().setAutoRead(true);
+        ticks.set(clock.nextTickNanos());
     }
 
     private Channel listen(InetSocketAddress at, @Nullable MutualTls tls) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(loops)
+                .group(loop)
                 .channel(Sockets.listening())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 256 << 10))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        Connection.configure(channel);
                         if (tls != null) {
                             channel.pipeline().addLast(tls.accept(channel.alloc()));
                         }
-                        channel.pipeline().addLast(new AcceptedConnection(NettyTransport.this));
+                        channel.pipeline().addLast(PeerConnection.accepted(NettyTransport.this));
                     }
                 })
                 .bind(at)
@@ -121,28 +127,10 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public void removeAddress(String serverId) {
-        peer(serverId).setAddress(null);
-    }
-
-    @Override
     public CompletableFuture<String> identify(String address, Duration timeout) {
-        var identity = new CompletableFuture<String>();
-        var listener = new DialledConnection.Listener() {
-            @Override
-            public void opened(DialledConnection connection, Hello hello) {
-                setAddress(hello.serverId(), address);
-                identity.complete(hello.serverId());
-                connection.close("it has been identified");
-            }
-
-            @Override
-            public void ended(String reason) {
-                identity.completeExceptionally(new IOException("cannot reach " + address + ": " + reason));
-            }
-        };
-        dial(address, loops.next(), new DialledConnection(this, timeout.toMillis(), 0, listener));
-        return identity;
+        var inquiry = new Inquiry(this, address, timeout);
+        dial(address, inquiry);
+        return inquiry.serverId;
     }
 
     @Override
@@ -152,14 +140,13 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public Loop loop() {
-        return loops;
+    public ServerLoop loop() {
+        return loop;
     }
 
     @Override
     public long suspectedFromNanos(String serverId) {
-        long heardNanos = peer(serverId).heardNanos;
-        return heardNanos < 0 ? 0 : heardNanos + stalls.patienceNanos(TimeUnit.MILLISECONDS.toNanos(500));
+        return peer(serverId).liveness.suspectedFromNanos();
     }
 
     @Override
@@ -200,6 +187,8 @@ public final class NettyTransport implements Transport {
     @Override
     public void close() {
         closed = true;
+        ticks.close();
+        onLoop(() -> peers.values().forEach(Peer::flush));
         channels.close().awaitUninterruptibly(5, TimeUnit.SECONDS);
         peers.values().forEach(peer -> peer.requests.failAll("this server is stopping"));
     }
@@ -208,17 +197,52 @@ public final class NettyTransport implements Transport {
         return clusterId;
     }
 
-    Hello hello(long lostRepliesUpTo) {
-        return new Hello(clusterId, serverId, address, lostRepliesUpTo);
+    boolean isClosed() {
+        return closed;
+    }
+
+    Hello hello(long losses) {
+        return new Hello(clusterId, serverId, address, run, losses);
     }
 
     Peer peer(String id) {
         Peer known = peers.get(id);
-        return known != null ? known : peers.computeIfAbsent(id, _ -> new Peer(this, id, loops));
+        return known != null ? known : peers.computeIfAbsent(id, _ -> new Peer(this, id, new Liveness(clock, stalls)));
     }
 
-    void dial(String address, EventLoop loop, DialledConnection connection) {
+    void dial(String address, Connection connection) {
         dialler.dial(address, loop, connection);
+    }
+
+    void onLoop(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException stopped) {
+            closed = true;
+        }
+    }
+
+    /** Any thread. */
+    void atEndOfCycle(Runnable task) {
+        if (loop.inEventLoop()) {
+            loop.atEndOfCycle(task);
+        } else {
+            onLoop(() -> loop.atEndOfCycle(task));
+        }
+    }
+
+    long nextTickNanos() {
+        return clock.nextTickNanos();
+    }
+
+    private void tick() {
+        long lateNanos = clock.tick();
+        ticks.set(clock.nextTickNanos());
+        long collected = StallLog.collectingMillis();
+        stalls.note(lateNanos);
+        stallLog.note(lateNanos, collected - collectedMillis);
+        collectedMillis = collected;
+        peers.values().forEach(Peer::tick);
     }
 
     void peerLost(String id) {

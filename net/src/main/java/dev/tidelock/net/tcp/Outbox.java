@@ -2,14 +2,14 @@ package dev.tidelock.net.tcp;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Frames waiting for one connection. Channels take turns by the chunk, so a big frame delays only its own. */
 final class Outbox {
     private static final int CHUNK_BYTES = 64 << 10;
 
-    private final Map<Integer, Lane> lanes = new HashMap<>();
+    private final @Nullable Lane[] lanes = new Lane[Frame.CHANNELS];
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
     private long waitingBytes;
 
@@ -19,7 +19,11 @@ final class Outbox {
     }
 
     void add(Frame frame) {
-        Lane lane = lanes.computeIfAbsent(frame.channel(), _ -> new Lane());
+        Lane lane = lanes[frame.channel()];
+        if (lane == null) {
+            lane = new Lane();
+            lanes[frame.channel()] = lane;
+        }
         if (lane.frames.isEmpty()) {
             turns.add(lane);
         }
@@ -43,7 +47,7 @@ final class Outbox {
             buffer.writeInt(frame.payload().size()).writeInt(length);
             frame.payload()
                     .substring(lane.sentOfFirst, lane.sentOfFirst + length)
-                    .copyTo(buffer.nioBuffer(buffer.writerIndex(), length));
+                    .copyTo(buffer.internalNioBuffer(buffer.writerIndex(), length));
             buffer.writerIndex(buffer.writerIndex() + length);
             lane.sentOfFirst += length;
             waitingBytes -= length;
@@ -59,7 +63,7 @@ final class Outbox {
     }
 
     void clear() {
-        lanes.clear();
+        Arrays.fill(lanes, null);
         turns.clear();
         waitingBytes = 0;
     }

@@ -1,218 +1,226 @@
 package dev.tidelock.net.tcp;
 
-import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
-import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Another server: the connection that we send on, the one that it sends on, and our requests to it. */
-@SuppressWarnings("FutureReturnValueIgnored") // Timers and closes whose outcome changes nothing.
-final class Peer implements DialledConnection.Listener {
+/**
+ * Another server, and the one connection to it.
+ *
+ * <p>Either side dials when it has something to send. The one with the lesser id chooses: it adopts the first connection
+ * on which it gets a hello, and at once sends on it. The other adopts the connection on which those bytes come. So no
+ * message is ever on a connection that loses a race. Each hello counts its sender's losses, which tells a connection
+ * that replaces the present one from one that crossed it or is older.
+ */
+final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
-    private static final long DIAL_TIMEOUT_MILLIS = 1500;
-    private static final long REDIAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_WAITING_BYTES = 2L * Transport.MAX_MESSAGE_BYTES;
+
+    /** A server that has lost power and come back at another address leaves its old connection open but silent. */
+    private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     final String id;
     final Requests requests;
+    final Liveness liveness;
     private final NettyTransport transport;
-    volatile long heardNanos = -1;
-    private final ServerLoop loop;
+    private final boolean choosing;
     private final Queue<Frame> submitted = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean drainDue = new AtomicBoolean();
-    private final Runnable drain = this::drain;
+    private final AtomicBoolean flushDue = new AtomicBoolean();
+    private final Runnable flush = this::flush;
     private volatile @Nullable String bookAddress;
-    private volatile @Nullable String ownAddress;
-    private volatile long latestRequestFromPeer;
 
-    // Owned by the event loop.
+    // Owned by the loop.
     private final Outbox outbox = new Outbox();
-    private @Nullable DialledConnection dialled;
-    private boolean dialling;
-    private long nextDialNanos = System.nanoTime();
-    private long lostRepliesUpTo;
-    private boolean reportedLost;
+    private @Nullable PeerConnection adopted;
+    private @Nullable PeerConnection dialling;
 
-    // Guarded by this.
-    private @Nullable AcceptedConnection accepted;
-    private @Nullable Channel acceptedChannel;
+    /** That of the connection which was adopted last. */
+    private @Nullable Hello known;
+
+    private long losses;
+    private long nextDialNanos;
+    private boolean choiceUntold;
+    private boolean reportedLost;
     private @Nullable String reportedNamesake;
 
-    Peer(NettyTransport transport, String id, ServerLoop loop) {
+    Peer(NettyTransport transport, String id, Liveness liveness) {
         this.transport = transport;
         this.id = id;
-        this.loop = loop;
-        this.requests = new Requests(id, loop);
+        this.liveness = liveness;
+        requests = new Requests(id, transport.loop());
+        choosing = transport.serverId().compareTo(id) < 0;
     }
 
-    void setAddress(@Nullable String address) {
-        String before = address();
+    /** Any thread. */
+    void setAddress(String address) {
+        String before = bookAddress;
         bookAddress = address;
-        if (address == null) {
-            ownAddress = null;
-        }
-        if (before != null && !before.equals(address)) {
-            onLoop(() -> hangUp("its address changed"));
+        if (!address.equals(before)) {
+            transport.onLoop(() -> {
+                if (adopted != null && known != null && !known.address().equals(address)) {
+                    lose("its address changed");
+                }
+            });
         }
     }
 
-    private @Nullable String address() {
-        String fromBook = bookAddress;
-        return fromBook != null ? fromBook : ownAddress;
-    }
-
-    /** Frames submitted before the event loop gets to them share one write. */
+    /** Any thread. All that is sent within a cycle shares one write. */
     void send(Frame frame) {
         submitted.add(frame);
-        if (drainDue.compareAndSet(false, true)) {
-            onLoop(() -> loop.atEndOfCycle(drain));
+        flushSoon();
+    }
+
+    void flushSoon() {
+        if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
+            transport.atEndOfCycle(flush);
         }
     }
 
-    private void onLoop(Runnable task) {
-        try {
-            loop.execute(task);
-        } catch (RejectedExecutionException closed) {
-            submitted.clear();
-            drainDue.set(false);
-        }
-    }
-
-    private void drain() {
-        drainDue.set(false);
-        for (Frame frame = submitted.poll(); frame != null; frame = submitted.poll()) {
-            if (id.equals(transport.serverId())) {
-                transport.dispatch(
-                        this,
-                        new Frame(
-                                frame.channel(),
-                                frame.kind(),
-                                frame.requestId(),
-                                frame.payload().toByteArray()));
-            } else if (outbox.waitingBytes() < MAX_WAITING_BYTES) {
-                outbox.add(frame);
-            } else {
-                outbox.clear();
-                hangUp("it does not keep up");
+    void flush() {
+        flushDue.set(false);
+        if (id.equals(transport.serverId())) {
+            // Counted first, since a handler may answer.
+            for (int left = submitted.size(); left > 0; left--) {
+                transport.dispatch(this, submitted.remove().asReceived());
             }
+            return;
         }
-        if (dialled != null) {
-            dialled.write(outbox);
-        } else if (!dialling && outbox.waitingBytes() > 0) {
-            dialling = true;
-            loop.schedule(this::dial, nextDialNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        for (Frame frame; (frame = submitted.poll()) != null; ) {
+            if (outbox.waitingBytes() >= MAX_WAITING_BYTES) {
+                lose("it does not keep up");
+            }
+            outbox.add(frame);
+        }
+        if (adopted != null) {
+            write(adopted);
+        } else if (dialling == null
+                && outbox.waitingBytes() > 0
+                && transport.loop().nowNanos() >= nextDialNanos) {
+            dial();
         }
     }
 
-    private void hangUp(String reason) {
-        if (dialled != null) {
-            dialled.close(reason);
+    private void write(PeerConnection connection) {
+        if (outbox.waitingBytes() > 0) {
+            connection.write(outbox);
+            liveness.sent(true);
+        } else if (choiceUntold || liveness.isReceiptDue()) {
+            connection.writeReceipt();
+            liveness.sent(false);
         }
+        choiceUntold = false;
     }
 
     private void dial() {
-        String address = address();
-        if (address == null || transport.closed) {
-            ended("its address is not known");
+        String address = bookAddress != null || known == null ? bookAddress : known.address();
+        if (address == null) {
+            lose("its address is not known");
         } else {
-            transport.dial(address, loop, new DialledConnection(transport, DIAL_TIMEOUT_MILLIS, lostRepliesUpTo, this));
+            dialling = PeerConnection.to(this, transport);
+            transport.dial(address, dialling);
         }
     }
 
-    @Override
-    public void opened(DialledConnection connection, Hello hello) throws IOException {
+    void tick() {
+        liveness.tick();
+        if (liveness.hasFallenSilent()) {
+            lose("the connection fell silent");
+        } else if (liveness.isReceiptDue() || outbox.waitingBytes() > 0) {
+            flushSoon();
+        }
+    }
+
+    /** How many connections to it have ended or failed. */
+    long losses() {
+        return losses;
+    }
+
+    void greeted(PeerConnection connection, Hello hello) throws IOException {
         if (!hello.serverId().equals(id)) {
             throw new IOException("server " + hello.serverId() + " answers at its address");
         }
+        refuseNamesake(hello);
+        // One that is passed over stays open: its dialler closes it on learning the choice, and so reports no loss.
+        if (choosing && (adopted == null || hello.supersedes(known))) {
+            adopt(connection, hello);
+            choiceUntold = true;
+        }
+    }
+
+    /** Bytes have followed the hello. */
+    void arrived(PeerConnection connection, Hello hello, boolean needsAnswer) throws IOException {
+        if (!connection.equals(adopted)) {
+            if (choosing || !hello.supersedes(known)) {
+                throw new IOException("a later connection has taken its place");
+            }
+            refuseNamesake(hello);
+            adopt(connection, hello);
+        }
+        liveness.heard(needsAnswer);
+    }
+
+    /** Refuses a second server with this id while the first is heard, unless the address book prefers the second. */
+    private void refuseNamesake(Hello hello) throws IOException {
+        String incumbent = id.equals(transport.serverId())
+                ? transport.address()
+                : known != null && liveness.wasHeardWithin(IN_USE_NANOS) ? known.address() : null;
+        String address = hello.address();
+        if (incumbent != null && !address.equals(incumbent) && !address.equals(bookAddress)) {
+            if (!address.equals(reportedNamesake)) {
+                reportedNamesake = address;
+                LOG.warn("Ignoring the server at {}: the one at {} has its id, {}", address, incumbent, id);
+            }
+            throw new IOException("another server has its id");
+        }
+    }
+
+    private void adopt(PeerConnection connection, Hello hello) {
+        if (adopted != null) {
+            lose("it has connected anew");
+        }
+        if (dialling != null && !dialling.equals(connection)) {
+            dialling.close("another connection came first");
+        }
+        dialling = null;
+        adopted = connection;
+        known = hello;
+        connection.establish();
+        liveness.heard(false);
         if (reportedLost) {
             reportedLost = false;
             LOG.info("Reached server {}", id);
         }
-        dialling = false;
-        dialled = connection;
-        connection.write(outbox);
+        flushSoon();
     }
 
-    @Override
-    public void writable() {
-        drain();
+    void ended(PeerConnection connection, String reason) {
+        if (connection.equals(adopted) || connection.equals(dialling)) {
+            lose(reason);
+        }
     }
 
-    @Override
-    public void ended(String reason) {
-        dialled = null;
-        dialling = false;
+    private void lose(String reason) {
+        PeerConnection connection = adopted != null ? adopted : dialling;
+        adopted = null;
+        dialling = null;
+        if (connection != null) {
+            connection.close(reason);
+        }
+        losses++;
         outbox.clear();
-        lostRepliesUpTo = latestRequestFromPeer;
-        nextDialNanos = System.nanoTime() + REDIAL_PAUSE_NANOS;
-        if (!reportedLost && !transport.closed) {
+        liveness.lost();
+        nextDialNanos = transport.nextTickNanos();
+        if (!reportedLost && !transport.isClosed()) {
             reportedLost = true;
             LOG.info("Cannot reach server {}: {}", id, reason);
         }
-        lost(reason);
-    }
-
-    private void lost(String reason) {
-        heardNanos = -1;
         requests.failAll(reason);
         transport.peerLost(id);
-    }
-
-    /**
-     * The peer sends on a new connection. Whatever is left on the old one would now be out of order.
-     *
-     * @throws IOException if a server at another address is using the id, and the address book does not prefer this one
-     */
-    void accepted(AcceptedConnection connection, Channel channel, Hello hello) throws IOException {
-        synchronized (this) {
-            String incumbent = ownAddress;
-            if (accepted != null
-                    && accepted.isInUse()
-                    && incumbent != null
-                    && !hello.address().equals(incumbent)
-                    && !hello.address().equals(bookAddress)) {
-                if (!hello.address().equals(reportedNamesake)) {
-                    reportedNamesake = hello.address();
-                    LOG.warn("Ignoring the server at {}: the one at {} has its id, {}", hello.address(), incumbent, id);
-                }
-                throw new IOException("another server has its id");
-            }
-            ownAddress = hello.address();
-            if (acceptedChannel != null) {
-                acceptedChannel.close();
-            }
-            accepted = connection;
-            acceptedChannel = channel;
-        }
-        requests.failUpTo(hello.lostRepliesUpTo());
-    }
-
-    synchronized void deliver(AcceptedConnection connection, Frame frame) {
-        if (connection.equals(accepted)) {
-            if (frame.kind() == Frame.Kind.REQUEST
-                    && !Requests.isAtOrBefore(frame.requestId(), latestRequestFromPeer)) {
-                latestRequestFromPeer = frame.requestId();
-            }
-            transport.dispatch(this, frame);
-        }
-    }
-
-    void acceptedConnectionEnded(AcceptedConnection connection, String reason) {
-        synchronized (this) {
-            if (!connection.equals(accepted)) {
-                return;
-            }
-            accepted = null;
-            acceptedChannel = null;
-        }
-        lost(reason);
     }
 }

@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Requests {
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final long IDS_OF_ONE_RUN = 1L << 40;
 
     private final String serverId;
     private final EventLoop loop;
@@ -30,11 +29,6 @@ final class Requests {
     Requests(String serverId, EventLoop loop) {
         this.serverId = serverId;
         this.loop = loop;
-    }
-
-    /** False for ids of different runs. */
-    static boolean isAtOrBefore(long id, long other) {
-        return Long.compareUnsigned(other - id, IDS_OF_ONE_RUN) < 0;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
@@ -69,19 +63,7 @@ final class Requests {
     }
 
     void failAll(String reason) {
-        failUpTo(nextId.get() - 1, reason);
-    }
-
-    void failUpTo(long lastId) {
-        failUpTo(lastId, "its reply may have been lost");
-    }
-
-    private void failUpTo(long lastId, String reason) {
-        waiting.forEach((id, reply) -> {
-            if (isAtOrBefore(id, lastId)) {
-                fail(reply, reason);
-            }
-        });
+        waiting.values().forEach(reply -> fail(reply, reason));
     }
 
     private void fail(CompletableFuture<byte[]> reply, String reason) {

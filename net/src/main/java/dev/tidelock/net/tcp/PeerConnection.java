@@ -1,0 +1,95 @@
+package dev.tidelock.net.tcp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that carries messages both ways, once its {@link Peer} has adopted it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class PeerConnection extends Connection {
+    private static final long DIAL_TIMEOUT_MILLIS = 1500;
+    private static final long ACCEPT_TIMEOUT_MILLIS = 10_000;
+    private static final int WRITE_BYTES = 256 << 10;
+
+    private final FrameReader reader = new FrameReader();
+    private final boolean dialled;
+    private @Nullable Peer peer;
+
+    private PeerConnection(NettyTransport transport, long timeoutMillis, @Nullable Peer peer) {
+        super(transport, timeoutMillis);
+        this.peer = peer;
+        dialled = peer != null;
+    }
+
+    static PeerConnection to(Peer peer, NettyTransport transport) {
+        return new PeerConnection(transport, DIAL_TIMEOUT_MILLIS, peer);
+    }
+
+    static PeerConnection accepted(NettyTransport transport) {
+        return new PeerConnection(transport, ACCEPT_TIMEOUT_MILLIS, null);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) throws IOException {
+        if (dialled && peer != null) {
+            sayHello(peer.losses());
+        }
+    }
+
+    @Override
+    void greeted(Hello hello) throws IOException {
+        if (peer != null) {
+            hello.requireCluster(transport.clusterId());
+            peer.greeted(this, hello);
+        } else if (hello.losses() == Hello.ONLY_ASKING || !hello.suits(transport.clusterId())) {
+            // Answered even if the clusters differ, so that the dialler can say so and hang up.
+            sayHello(Hello.ONLY_ASKING);
+        } else {
+            peer = transport.peer(hello.serverId());
+            peer.greeted(this, hello);
+            sayHello(peer.losses());
+        }
+    }
+
+    @Override
+    void received(Hello hello, ByteBuf input) throws IOException {
+        if (peer == null) {
+            throw new IOException("it sent messages uninvited");
+        }
+        peer.arrived(this, hello, !reader.skipReceipts(input));
+        for (Frame frame; !isClosed() && (frame = reader.next(input)) != null; ) {
+            transport.dispatch(peer, frame);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (peer != null && context.channel().isWritable()) {
+            peer.flushSoon();
+        }
+    }
+
+    @Override
+    void ended(String reason) {
+        if (peer != null) {
+            peer.ended(this, reason);
+        }
+    }
+
+    /** Writes what the connection has room for, with one flush. */
+    void write(Outbox outbox) {
+        ChannelHandlerContext context = context();
+        while (outbox.waitingBytes() > 0 && context.channel().isWritable()) {
+            ByteBuf buffer = context.alloc().directBuffer((int) Math.min(WRITE_BYTES, outbox.waitingBytes()));
+            outbox.fill(buffer);
+            context.write(buffer, context.voidPromise());
+        }
+        context.flush();
+    }
+
+    void writeReceipt() {
+        ChannelHandlerContext context = context();
+        context.writeAndFlush(context.alloc().directBuffer(1).writeByte(Frame.RECEIPT), context.voidPromise());
+    }
+}
