@@ -94,7 +94,7 @@ _CUT = [
          {"in": "a", "mid": "b", "u": "c", "v": "a", "x": "a", "y": "b"}),
 ]
 
-_STEADY_WRITER = Role("put", "in", window=1, steady=True)
+_STEADY_WRITER = Role("put", "in", window=1, steady=True, padded_share=0.2)
 _TIMED = [
     Case(f"timed-{site}", treo("in, out", "fifo<10000>(in, out)"),
          [_STEADY_WRITER, Role("take", "out", pause_s=0.02, steady=True)],

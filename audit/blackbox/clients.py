@@ -23,6 +23,7 @@ class Role:
     pause_s: float = 0.05
     steady: bool = False
     spoiled_share: float = 0  # Of items, which then lack the field `n`.
+    padded_share: float = 0.01  # Of items, which then have 8 KB.
     once: bool = False  # It does one operation, and is from then on known but absent.
     rest_s: float = 0  # Added to each random pause.
     streams: bool = False  # Over gRPC. Such a role must be steady.
@@ -62,7 +63,7 @@ class Client:
         item: dict[str, Any] = {"id": f"{self._identity['port']} {self._identity['client']} {seq}"}
         if not self._chance(self.role.spoiled_share):
             item["n"] = self._random.randrange(100)
-        if self._chance(0.01):
+        if self._chance(self.role.padded_share):
             item["pad"] = "é⚓" + self._random.randbytes(4000).hex()
         return item
 

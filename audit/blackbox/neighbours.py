@@ -1,6 +1,7 @@
 """Connectors that do their worst within the documented limits, while the others are timed."""
 
 import asyncio
+from itertools import starmap
 
 from .cases import treo
 from .cluster import Cluster
@@ -23,12 +24,13 @@ async def hoard(cluster: Cluster) -> None:
 async def crowd(cluster: Cluster, hold_s: float, name: str) -> None:
     """Large puts wait through one server for a reader that never comes. They may be refused."""
     endpoint = cluster.endpoints[0]
+    sizes = [len(_LARGE)] * 65 + [60_000] * 20 + [5000] * 20  # The small ones fill what room the large ones leave.
 
-    async def put(index: int) -> Reply:
+    async def put(index: int, size: int) -> Reply:
         await asyncio.sleep(index / 50)  # Or this process would be what delays the timed clients.
         return await endpoint.call("put", {"port": f"{name}/in", "client": f"c{index}", "seq": 1,
-                                           "value": _LARGE, "timeoutMs": int(1000 * hold_s)}, hold_s + 5)
+                                           "value": "x" * size, "timeoutMs": int(2000 * hold_s)}, 3 * hold_s)
 
     await cluster.deploy(name, treo("in, out", "sync(in, out)"), {})
-    await asyncio.gather(*map(put, range(100)))
+    await asyncio.gather(*starmap(put, enumerate(sizes)))
     await cluster.must("undeploy", name)
