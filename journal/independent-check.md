@@ -304,6 +304,52 @@ The changes to tests were model-reviewed:
 | `RepeatsTest`: a second leader waits 7.5 s, not 10 | Yes. 2.5 s are spent. | Yes, to 10 ms both ways. |
 | `RepeatsTest`: an unsaved step gives 10 s, not 1 | Yes. The old value was finding 16. | For that client, yes. But the class now passes without the check for unsaved steps in `PortEnd.isIdle`. The old test, with the reader's session closed before the handover, catches that. |
 
+## The eighth check: durable waiting and isolation
+
+The rules were written from the interface before the product met them, and first run against 080e06c. The machine was shared, at a load of 20 to 110 on 32 cores.
+
+| Promise | Rule | Against 080e06c |
+|---|---|---|
+| A saved request outlives every fault | Once it has been open for 1 s on a healthy cluster, only its timeout or its client's close ends it. Some clients now stay at the failing server, and do not repeat until all is well. | 36 steps passed one over in 9 faults. |
+| No step is held | Some clients leave just as the fault begins, and the steps that rest on their absence are timed. | Waits of 4.6 and 5.1 s, and five over 2 s in `presences`. |
+| Closes, timeouts and leases withdraw | No step uses a request that was closed 1 s before. A script kills the leader under eight kinds of request. | Three of the script's expectations failed. Only made-up records have broken the first rule. |
+| A redeploy keeps items with their owners | Alike instances are reordered under load. | 56 reports of items at the wrong tenant. |
+| Isolation | `hoard` and `crowd`, with 512 MB heaps. No server may die, and no engine fail. | `hoard` took a server down, and `crowd` had 7 puts of other connectors refused. |
+
+The product's code in the runs below was that of 40cb893, before the Raft library was replaced. No run broke promises 1 to 4 or 6, and every planted error was caught.
+
+| Run | Seed | Faults | Requests | Longest wait | Exit |
+|---|---|---|---|---|---|
+| All, with the probes | 11 | 21 | 528,227 | 2.24 s, a kill at a load of 106 | **4: finding 19** |
+| Presences | 12 | 12 | 93,083 | 2.00 s, `terminate` | 0 |
+| Absences | 13 | 7 | 63,938 | 1.95 s | 0 |
+| Corridors | 15 | 4 | 59,512 | 0.94 s, a pause | 0 |
+| `crowd` and `hoard`, 512 MB heaps | 14 | 2 | 109,417 | 0.61 s | 0 |
+| `crowd` in its final form, 512 MB heaps | 16 | 1 | 46,429 | 1.17 s | 0 |
+
+At bff3cf2, all, presences, absences and an upgrade from 080e06c under load each exited with 0, in 42 faults. At 8c88c43, `hoard` stalled a server for 4 s and
+its undeploy failed. That has not recurred since f95acdf, which counts items without exporting them.
+
+Found:
+
+19. **A step across three sites took 2.24 s after a kill**, though its shard was led again after 0.64 s. Where the rest went was not found, as in finding 11.
+20. **The docs have an exception that the interface lacks.** A close withdraws nothing if its server has just stood still for 0.5 s. The request then waits
+    for its timeout, and an item that it gets is kept for its client. The audit does not judge closes at a failing server.
+
+The two changes to tests that were still open were model-reviewed:
+
+| Change | Is it right? | Is it as strict as it must be? |
+|---|---|---|
+| The time before a take gets stuck counts too (a0a1f43) | Yes. | No. It took the longest stretch and not the sum, so 1.8 s before and 1.8 s after counted as 1.8. It also excused a take that was saved, or had none behind it, and such a take can hold nothing up now. The stretches are summed and those excuses are gone, with tests for the sum and the saved take. |
+| The test of host names gives a handshake 4 s, not 500 ms (9d4a849) | Yes. No promise names that time, and a client that wrongly accepts the name gets longer to show it. Other tests keep 500 and 700 ms for giving up. | Stricter than before, but a client that gave up after 4 s still passed as one that refused. It must now hang up before its deadline. All clients do, and the Python client fails once its check of the name is overridden. |
+
+### The sample of stored data
+
+The two earlier samples had one server, no snapshot of the catalog and no round in doubt, and came from builds before 080e06c. `packaging/stored-sample` has the
+release itself write one with its default settings, so each snapshot costs 128 MB of log. Copies that fetch a snapshot keep none of that log, which leaves 390 MB,
+or 232 KB packed. Rounds are caught by a delay of 170 ms between two sites and a kill between the vote and the decision. The gauge of rounds in doubt is sampled too
+seldom to confirm that, so the script restarts the release on the folders and expects it to count eight recovered shares.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on
@@ -312,3 +358,5 @@ The changes to tests were model-reviewed:
 - Swapping two neighbouring items looked like a sure error to plant. With three writers whose puts overlap it can be right, so the
   items are now far apart.
 - `lossy` was at first judged only away from faults, which left out the moments that the promise is about.
+- The first forms of three new faults did not catch 080e06c, or could not have. `crowd` left room for small bodies, the tenants' order was drawn at random and
+  their buffers were named by a port, and a redeploy of all connectors took a minute, in which no new request counted as saved.

@@ -24,12 +24,12 @@ async def hoard(cluster: Cluster) -> None:
 async def crowd(cluster: Cluster, hold_s: float, name: str) -> None:
     """Large puts wait through one server for a reader that never comes. They may be refused."""
     endpoint = cluster.endpoints[0]
-    sizes = [len(_LARGE)] * 65 + [60_000] * 20 + [5000] * 20  # The small ones fill what room the large ones leave.
+    sizes = [len(_LARGE)] * 65 + [60_000] * 20 + [7500] * 20  # The small ones fill what room the large ones leave.
 
     async def put(index: int, size: int) -> Reply:
-        await asyncio.sleep(index / 50)  # Or this process would be what delays the timed clients.
+        await asyncio.sleep(index / 20)  # Or they would arrive out of order, and this process delay the timed clients.
         return await endpoint.call("put", {"port": f"{name}/in", "client": f"c{index}", "seq": 1,
-                                           "value": "x" * size, "timeoutMs": int(2000 * hold_s)}, 3 * hold_s)
+                                           "value": "x" * size, "timeoutMs": int(3000 * hold_s)}, 4 * hold_s)
 
     await cluster.deploy(name, treo("in, out", "sync(in, out)"), {})
     await asyncio.gather(*starmap(put, enumerate(sizes)))
