@@ -6,8 +6,11 @@ import java.io.OutputStream;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
 public interface ShardState {
-    /** Applies a committed {@link Turn#record}. The leader's copy applies them too. */
+    /** Applies a committed {@link Turn#record}. */
     void apply(ByteString record);
+
+    /** Applies the committed record of a turn that this process took. It parses nothing, and shares the turn's values. */
+    void applyOwn(Turn turn);
 
     /** Grows with each part that is installed or restored. */
     long installs();

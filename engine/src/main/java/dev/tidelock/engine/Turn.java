@@ -16,6 +16,9 @@ public interface Turn {
     @Nullable
     ByteString record();
 
+    /** One byte of the host's, and then the record, which must exist. It makes no copy. */
+    byte[] recordBehind(byte tag);
+
     /** To be called once the record has committed, in the order of the turns. Frames it causes leave next turn. */
     void onCommit();
 

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -192,9 +193,11 @@ public final class Copy {
 
     private final class EngineTerms implements ShardMachine.Leading, EngineHost.Surroundings {
         @Override
-        public synchronized void began(long term, Engine engine, Map<String, Long> fences) {
+        public synchronized void began(
+                long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
             engine.admin().limitStoredBytes(heapShare());
-            EngineHost next = new EngineHost(context.loop(), shard, term, engine, fences, this, context.tally());
+            EngineHost next =
+                    new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
             host = next;
             elected(term);
             next.start();

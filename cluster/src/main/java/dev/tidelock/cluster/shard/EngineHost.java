@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,7 @@ public final class EngineHost implements Leadership {
             long term,
             Engine engine,
             Map<String, Long> fences,
+            Function<Turn, byte[]> records,
             Surroundings surroundings,
             Tally tally) {
         this.shard = shard;
@@ -72,7 +74,8 @@ public final class EngineHost implements Leadership {
         this.fences = new HashMap<>(fences);
         this.surroundings = surroundings;
         this.tally = tally;
-        turns = new Turns(engine, term, inbox, tally, frame -> surroundings.send(term, frame), this::recordEnded);
+        turns = new Turns(
+                engine, term, records, inbox, tally, frame -> surroundings.send(term, frame), this::recordEnded);
         strand = loop.strand();
         alarm = loop.alarm(this::wake);
     }

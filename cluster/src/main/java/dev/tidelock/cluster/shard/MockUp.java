@@ -42,7 +42,15 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
             engine.admin().install(part, List.of(), () -> {});
             hosts.put(
                     part.shard(),
-                    new EngineHost(loop, part.shard(), TERM, engine, Map.of(), new Vacuum(), new Tally()));
+                    new EngineHost(
+                            loop,
+                            part.shard(),
+                            TERM,
+                            engine,
+                            Map.of(),
+                            ShardMachine::engineRecord,
+                            new Vacuum(),
+                            new Tally()));
             part.fragments().stream()
                     .flatMap(fragment -> fragment.ends().stream())
                     .filter(end -> end.kind() == End.Kind.PUT || end.kind() == End.Kind.TAKE)

@@ -1,11 +1,11 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.automaton.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.replication.StateMachine;
 import java.io.DataInputStream;
@@ -17,6 +17,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 
 /**
  * One copy of a shard: the engine's durable state, and for each connector the version of the catalog at which it last
@@ -31,7 +35,8 @@ final class ShardMachine implements StateMachine {
 
     /** Hears of this copy's terms as leader, on the apply thread. */
     interface Leading {
-        void began(long term, Engine engine, Map<String, Long> fences);
+        /** @param records gives what to append for each turn, in their order. Any thread may call it. */
+        void began(long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records);
 
         void ended();
 
@@ -42,6 +47,10 @@ final class ShardMachine implements StateMachine {
     private final Leading leading;
     private final Map<String, Long> fences = new HashMap<>();
     private ShardState state;
+
+    /** The turns of this term whose records have yet to commit. */
+    private Queue<Turn> ownTurns = new ConcurrentLinkedQueue<>();
+
     private volatile boolean used;
     private volatile long installs;
 
@@ -50,14 +59,8 @@ final class ShardMachine implements StateMachine {
         state = CommittedState.empty(shard);
     }
 
-    static byte[] engineRecord(ByteString record) {
-        if (record.isEmpty()) {
-            return new byte[0];
-        }
-        byte[] tagged = new byte[1 + record.size()];
-        tagged[0] = ENGINE_RECORD;
-        record.copyTo(tagged, 1);
-        return tagged;
+    static byte[] engineRecord(Turn turn) {
+        return Objects.requireNonNull(turn.record()).isEmpty() ? new byte[0] : turn.recordBehind(ENGINE_RECORD);
     }
 
     static byte[] fenceRecord(String connector, long stamp) {
@@ -88,9 +91,7 @@ final class ShardMachine implements StateMachine {
     public synchronized void apply(ByteBuffer record) {
         byte kind = record.get();
         switch (kind) {
-            case ENGINE_RECORD ->
-                state.apply(UnsafeByteOperations.unsafeWrap(
-                        record.array(), record.arrayOffset() + record.position(), record.remaining()));
+            case ENGINE_RECORD -> applyEngineRecord(record);
             case FENCE_RECORD -> {
                 long stamp = record.getLong();
                 fences.put(StandardCharsets.UTF_8.decode(record).toString(), stamp);
@@ -146,7 +147,15 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public synchronized void becameLeader(long term) {
-        leading.began(term, state.lead(term, EngineHost.nowNanos()), fences);
+        Queue<Turn> turns = new ConcurrentLinkedQueue<>();
+        ownTurns = turns;
+        leading.began(term, state.lead(term, EngineHost.nowNanos()), fences, turn -> {
+            byte[] record = engineRecord(turn);
+            if (record.length > 0) {
+                turns.add(turn);
+            }
+            return record;
+        });
     }
 
     @Override
@@ -156,6 +165,19 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public void steppedDown() {
+        synchronized (this) {
+            ownTurns = new ConcurrentLinkedQueue<>();
+        }
         leading.ended();
+    }
+
+    private void applyEngineRecord(ByteBuffer record) {
+        Turn own = ownTurns.poll();
+        if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {
+            state.applyOwn(own);
+        } else {
+            state.apply(UnsafeByteOperations.unsafeWrap(
+                    record.array(), record.arrayOffset() + record.position(), record.remaining()));
+        }
     }
 }

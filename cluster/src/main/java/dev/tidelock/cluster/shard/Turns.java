@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Takes an engine's turns: inputs, frames, the record and its commit. One thread at a time may call it. */
 final class Turns {
@@ -21,6 +22,7 @@ final class Turns {
 
     private final Engine engine;
     private final long term;
+    private final Function<Turn, byte[]> records;
     private final Inbox inbox;
     private final Tally tally;
     private final Consumer<Turn.Frame> send;
@@ -37,9 +39,17 @@ final class Turns {
     private boolean stirred = true;
 
     /** @param onOutcome hears, on another thread, of each record that has committed or failed to */
-    Turns(Engine engine, long term, Inbox inbox, Tally tally, Consumer<Turn.Frame> send, Group.Completion onOutcome) {
+    Turns(
+            Engine engine,
+            long term,
+            Function<Turn, byte[]> records,
+            Inbox inbox,
+            Tally tally,
+            Consumer<Turn.Frame> send,
+            Group.Completion onOutcome) {
         this.engine = engine;
         this.term = term;
+        this.records = records;
         this.inbox = inbox;
         this.tally = tally;
         this.send = send;
@@ -89,7 +99,7 @@ final class Turns {
         sendFrames(turn);
         ByteString record = turn.record();
         if (record != null) {
-            append(group, new Appended(turn, record.size(), nowNanos()), record);
+            append(group, new Appended(turn, record.size(), nowNanos()));
             pacing.logged(began);
         }
         stirred = runAll(afterBatch);
@@ -139,12 +149,12 @@ final class Turns {
         tally.framesSent.add(turn.frames().size());
     }
 
-    private void append(Appender group, Appended appended, ByteString record) {
+    private void append(Appender group, Appended appended) {
         uncommittedRecords++;
         uncommittedBytes += appended.bytes();
         tally.records.increment();
         tally.recordBytes.add(appended.bytes());
-        group.append(term, ShardMachine.engineRecord(record), saved -> {
+        group.append(term, records.apply(appended.turn()), saved -> {
             if (saved) {
                 committed.add(appended);
             }

@@ -1,8 +1,11 @@
 package dev.tidelock.engine.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Store;
 import java.io.IOException;
@@ -27,6 +30,11 @@ public final class CommittedState implements ShardState {
     @Override
     public void apply(ByteString record) {
         RecordReader.read(record, store::apply);
+    }
+
+    @Override
+    public void applyOwn(Turn turn) {
+        requireNonNull(((TurnResult) turn).written()).replay(store::apply);
     }
 
     @Override

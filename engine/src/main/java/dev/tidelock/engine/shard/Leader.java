@@ -17,19 +17,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** The engine: it takes a turn through the stages that {@link Context} lists. */
 final class Leader implements Engine {
     private static final int REGION_RUNS = 16_384;
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    private record Result(List<Frame> frames, @Nullable ByteString record, List<Runnable> afterCommit) implements Turn {
-        @Override
-        public void onCommit() {
-            afterCommit.forEach(Runnable::run);
-        }
-    }
 
     private final Parts parts;
     private final Context context;
@@ -70,8 +62,8 @@ final class Leader implements Engine {
         work(nowNanos);
         List<Turn.Frame> frames = speak(nowNanos);
         return context.recordDueNanos() <= nowNanos
-                ? new Result(frames, context.journal.finishRecord(), context.takeAfterCommit())
-                : new Result(frames, null, List.of());
+                ? new TurnResult(frames, context.journal.finishRecord(), context.takeAfterCommit())
+                : new TurnResult(frames, null, List.of());
     }
 
     @Override
@@ -80,13 +72,13 @@ final class Leader implements Engine {
             return relay(nowNanos);
         }
         work(nowNanos);
-        return new Result(speak(nowNanos), null, List.of());
+        return new TurnResult(speak(nowNanos), null, List.of());
     }
 
     @Override
     public Turn relay(long nowNanos) {
         listen(nowNanos);
-        return new Result(speak(nowNanos), null, List.of());
+        return new TurnResult(speak(nowNanos), null, List.of());
     }
 
     @Override

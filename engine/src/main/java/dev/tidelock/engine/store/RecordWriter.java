@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.model.Value;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.IdentityHashMap;
@@ -13,11 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes effects as records, one record after another. */
 public final class RecordWriter {
-    /** The buffer of a larger record is not kept for the next. */
-    private static final int USUAL_BYTES = 8 << 20;
-
-    private ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    private CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    private final RecordBuffer bytes = new RecordBuffer();
+    private final CodedOutputStream out = bytes.out;
     private IdentityHashMap<Value, Integer> values = new IdentityHashMap<>();
     private int valuesWritten;
     private boolean series;
@@ -36,7 +32,7 @@ public final class RecordWriter {
         return empty;
     }
 
-    /** The length of the record so far, to within a few kilobytes. */
+    /** The length of the record so far. */
     public int size() {
         return bytes.size();
     }
@@ -62,21 +58,17 @@ public final class RecordWriter {
 
     /** Returns the record, and begins the next. */
     public ByteString finish() {
-        try {
-            out.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        byte[] record = bytes.toByteArray();
+        return UnsafeByteOperations.unsafeWrap(finish(0));
+    }
+
+    /** As {@link #finish()}, with so many free bytes before the record. */
+    public byte[] finish(int headroom) {
+        byte[] record = bytes.finish(headroom);
         if (!empty) {
             // The version takes one byte, and is known only now.
-            record[0] = (byte) CodedOutputStream.encodeZigZag32(version);
+            record[headroom] = (byte) CodedOutputStream.encodeZigZag32(version);
         }
-        bytes.reset();
-        if (record.length > USUAL_BYTES) {
-            bytes = new ByteArrayOutputStream();
-            out = CodedOutputStream.newInstance(bytes);
-        }
+
         if (!series && !values.isEmpty()) {
             valuesWritten = 0;
             values = new IdentityHashMap<>(values.size());
@@ -84,7 +76,7 @@ public final class RecordWriter {
         lastStep = 0;
         empty = true;
         version = Format.FIRST_VERSION;
-        return UnsafeByteOperations.unsafeWrap(record);
+        return record;
     }
 
     private void encode(Effect effect) throws IOException {
@@ -142,7 +134,7 @@ public final class RecordWriter {
             case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());
             case Effect.Install install -> {
                 numbers(Format.INSTALL);
-                out.writeBytesNoTag(install.json());
+                bytes.writeBytes(install.json());
             }
             case Effect.Enter enter -> {
                 numbers(Format.ENTER);
@@ -154,7 +146,7 @@ public final class RecordWriter {
                 out.writeStringNoTag(orphan.kind().name());
                 out.writeStringNoTag(orphan.name());
                 numbers(orphan.items());
-                out.writeBytesNoTag(orphan.state());
+                bytes.writeBytes(orphan.state());
             }
         }
     }
@@ -201,11 +193,12 @@ public final class RecordWriter {
         }
         Integer earlier = series && !value.isShared() ? null : values.putIfAbsent(value, valuesWritten);
         if (earlier != null) {
+            value.markShared();
             number(Format.FIRST_EARLIER_VALUE + (long) earlier);
         } else {
             valuesWritten++;
             number(value.opaque() ? Format.NEW_OPAQUE : Format.NEW_JSON);
-            out.writeBytesNoTag(value.bytes());
+            bytes.writeBytes(value.bytes());
         }
     }
 

@@ -1,12 +1,14 @@
 package dev.tidelock.engine.turn;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.Store;
+import dev.tidelock.engine.store.WrittenRecord;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's way to change durable state: each effect applies at once, and joins the turn's record. */
@@ -19,6 +21,7 @@ public final class Journal {
 
     private final Store store;
     private final RecordWriter record = new RecordWriter();
+    private List<Effect> effects = new ArrayList<>();
     private @Nullable PartStore selected;
     private long nextStep;
 
@@ -65,13 +68,16 @@ public final class Journal {
         return record.size();
     }
 
-    public ByteString finishRecord() {
+    public WrittenRecord finishRecord() {
         selected = null;
-        return record.finish();
+        WrittenRecord finished = new WrittenRecord(record, effects);
+        effects = new ArrayList<>(effects.size());
+        return finished;
     }
 
     private void write(Effect effect) {
         store.apply(effect);
         record.write(effect);
+        effects.add(effect);
     }
 }

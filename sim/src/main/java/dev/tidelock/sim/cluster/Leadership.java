@@ -145,7 +145,7 @@ final class Leadership {
         if (!deposed) {
             Turn turn = uncommitted.remove();
             ByteString record = requireNonNull(turn.record());
-            shard.apply(record);
+            shard.applyOwn(turn);
             input(_ -> {
                 turn.onCommit();
                 then.forEach(Runnable::run);

@@ -1,7 +1,10 @@
 package dev.tidelock.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,6 +54,18 @@ final class Shard {
         world.auditor.apply(id, record);
         world.vigil.review();
         committed.apply(record);
+    }
+
+    /** The state stands for all copies, so it takes half of the records as the leader's would. */
+    void applyOwn(Turn turn) {
+        ByteString record = requireNonNull(turn.record());
+        if (record.size() % 2 == 0) {
+            apply(record);
+        } else {
+            world.auditor.apply(id, record);
+            world.vigil.review();
+            committed.applyOwn(turn);
+        }
     }
 
     void electAfter(long gapNanos) {
