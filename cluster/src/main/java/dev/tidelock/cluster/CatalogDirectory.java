@@ -70,6 +70,11 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     }
 
     @Override
+    public CompletableFuture<?> news(int shard) {
+        return leaders.news(shard);
+    }
+
+    @Override
     public void doubt(int shard) {
         leaders.doubt(shard);
     }

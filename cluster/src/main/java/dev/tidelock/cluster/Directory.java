@@ -21,6 +21,14 @@ public interface Directory {
     @Nullable
     Server leader(int shard);
 
+    /**
+     * Completes, on any thread, when {@link #leader} is worth another look: it may have changed, or is due a check. Where
+     * leaders never change, that is never.
+     */
+    default CompletableFuture<?> news(int shard) {
+        return new CompletableFuture<>();
+    }
+
     /** The servers that hold the shard's copies, the preferred leader first. */
     List<Server> copies(int shard);
 

@@ -145,6 +145,11 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
+    public CompletableFuture<?> news(int id) {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, 10, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
     public void doubt(int id) {
         // Late enough for an answer that did not wait to have been given.
         var _ = doubted.completeOnTimeout(true, 100, TimeUnit.MILLISECONDS);

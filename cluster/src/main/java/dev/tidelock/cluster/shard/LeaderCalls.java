@@ -7,12 +7,11 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 
 /** Calls to whichever server leads a shard, repeated through its failovers. So every such method must be idempotent. */
 public final class LeaderCalls {
     private static final Duration RETRY_AFTER = Duration.ofMillis(25);
-    private static final Duration CHECK_EVERY = Duration.ofMillis(100);
     private static final Duration LEADERLESS_FOR = Duration.ofSeconds(5);
 
     private final Calls calls;
@@ -29,9 +28,10 @@ public final class LeaderCalls {
         Deadline grace = Deadline.after(LEADERLESS_FOR);
         ClusterException failure = silent(shard);
         while (!deadline.passed()) {
+            CompletableFuture<?> news = leaders.news(shard);
             String leader = leaders.leader(shard);
             if (leader != null) {
-                Future<R> reply = calls.start(leader, method, request, deadline.left());
+                CompletableFuture<R> reply = calls.start(leader, method, request, deadline.left());
                 try {
                     if (awaitWhileLeading(reply, shard, leader, grace)) {
                         return Waiting.result(reply);
@@ -48,16 +48,22 @@ public final class LeaderCalls {
             if (leaderless(shard, grace)) {
                 throw silent(shard);
             }
-            Waiting.sleep(RETRY_AFTER);
+            if (leader == null) {
+                Waiting.done(news, deadline.left());
+            } else if (leader.equals(leaders.bestGuess(shard))) {
+                Waiting.sleep(RETRY_AFTER);
+            }
         }
         throw failure;
     }
 
-    private boolean awaitWhileLeading(Future<?> reply, int shard, String leader, Deadline grace) {
-        while (!Waiting.done(reply, CHECK_EVERY)) {
+    private boolean awaitWhileLeading(CompletableFuture<?> reply, int shard, String leader, Deadline grace) {
+        while (!reply.isDone()) {
+            CompletableFuture<?> news = leaders.news(shard);
             if (!leader.equals(leaders.bestGuess(shard)) || leaderless(shard, grace)) {
                 return false;
             }
+            Waiting.result(CompletableFuture.anyOf(reply, news));
         }
         return true;
     }

@@ -13,7 +13,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,9 @@ public final class Leaders {
         volatile long confirmedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
         volatile long askedNanos = confirmedNanos;
         long term;
+
+        @Nullable
+        CompletableFuture<Boolean> news;
     }
 
     private final Transport transport;
@@ -96,6 +102,34 @@ public final class Leaders {
         }
         List<String> copies = view.get().copies(shard);
         return copies.isEmpty() ? null : copies.getFirst();
+    }
+
+    /**
+     * Completes with true as soon as a leader of the shard makes itself known. Any message may be lost, so it completes
+     * with false when it is time to ask again. The result is shared.
+     */
+    public CompletableFuture<Boolean> news(int shard) {
+        Belief belief = belief(shard);
+        synchronized (belief) {
+            if (belief.news == null || belief.news.isDone()) {
+                belief.news = new CompletableFuture<Boolean>()
+                        .completeOnTimeout(false, ASK_EVERY_NANOS, TimeUnit.NANOSECONDS);
+            }
+            return belief.news;
+        }
+    }
+
+    /** Call it with the belief's lock. Those who wait run on the loop, and so under none of the caller's locks. */
+    private void announce(Belief belief) {
+        CompletableFuture<Boolean> news = belief.news;
+        belief.news = null;
+        if (news != null) {
+            try {
+                transport.loop().execute(() -> news.complete(true));
+            } catch (RejectedExecutionException stopped) {
+                // It times out.
+            }
+        }
     }
 
     public boolean confirmedWithin(int shard, Duration span) {
@@ -153,10 +187,17 @@ public final class Leaders {
             // leader never hears from itself, so it would believe a predecessor that has woken up, and for good.
             boolean rivalsThisServer = ownTerms.containsKey(shard) && !server.equals(transport.serverId());
             if (term >= belief.term || (!rivalsThisServer && now - belief.confirmedNanos > 2 * QUIET_NANOS)) {
+                boolean repeats = !belief.suspect
+                        && term == belief.term
+                        && server.equals(belief.server)
+                        && now - belief.confirmedNanos < ASK_EVERY_NANOS;
                 belief.server = server;
                 belief.term = term;
                 belief.confirmedNanos = now;
                 belief.suspect = false;
+                if (!repeats) {
+                    announce(belief);
+                }
             }
         }
     }
@@ -174,6 +215,9 @@ public final class Leaders {
             }
             belief.suspect = leader.isEmpty();
             belief.server = leader.isEmpty() ? formerLeader : leader;
+            if (!leader.isEmpty()) {
+                announce(belief);
+            }
         }
         doubt(shard);
     }

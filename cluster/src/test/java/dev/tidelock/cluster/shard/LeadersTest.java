@@ -47,6 +47,20 @@ class LeadersTest {
     }
 
     @Test
+    void thoseWhoWaitHearOfANewLeaderOrAreToldToAskAgain() throws IOException {
+        try (Transport transport = start("s1")) {
+            Leaders leaders = new Leaders(transport, new CatalogView(Catalogs.crowd(3)));
+            leaders.claimed(1, "s2", 3);
+            assertThat(leaders.news(1)).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(false);
+
+            CompletableFuture<Boolean> news = leaders.news(1);
+            leaders.claimed(1, "s0", 4);
+
+            assertThat(news).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(true);
+        }
+    }
+
+    @Test
     void aLostServerStartsASearchForTheShardsThatItLedButNotForTheCatalog() throws IOException {
         Catalog catalog = Catalogs.edited(Catalogs.crowd(3), edit -> {
             edit.put(Shard.of(Shard.CATALOG, "", false, null, List.of("s0", "s1")));

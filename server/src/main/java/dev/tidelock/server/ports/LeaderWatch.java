@@ -1,55 +1,72 @@
 package dev.tidelock.server.ports;
 
+import dev.tidelock.cluster.Server;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Lets the clients of a shard without a leader wait here for news of one. Sent away at once, they would come back
- * several times a second, and take the processor from the very copies that they wait for. Any thread may call it.
- */
+/** Tells those who wait for a shard's leader, or for its next one, as soon as it is known. Any thread may call it. */
 final class LeaderWatch {
-    private static final int LOOK_EVERY_MILLIS = 10;
+    private record Wish(int shard, @Nullable String otherThan) {}
 
-    /** This server may be the one that is cut off, so in the end a client must try another. */
-    private static final int LOOKS = 100;
+    private final IntFunction<@Nullable Server> leaders;
+    private final IntFunction<CompletableFuture<?>> news;
 
-    private static final Executor NEXT_LOOK =
-            CompletableFuture.delayedExecutor(LOOK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+    // Guarded by this. Each entry has one look that is running or awaits news.
+    private final Map<Wish, Set<Runnable>> waiting = new HashMap<>();
 
-    private final IntPredicate hasLeader;
-    private final Map<Integer, CompletableFuture<Void>> watches = new ConcurrentHashMap<>();
-
-    LeaderWatch(IntPredicate hasLeader) {
-        this.hasLeader = hasLeader;
+    LeaderWatch(IntFunction<@Nullable Server> leaders, IntFunction<CompletableFuture<?>> news) {
+        this.leaders = leaders;
+        this.news = news;
     }
 
-    /** Completes when the shard's leader is known, or within about a second. */
-    CompletableFuture<Void> await(int shard) {
-        var watch = new CompletableFuture<Void>();
-        if (hasLeader.test(shard)) {
-            watch.complete(null);
-            return watch;
+    /** Runs the action once, when the shard has a leader other than the one named. The result withdraws it. */
+    Runnable onLeader(int shard, @Nullable String otherThan, Runnable action) {
+        var wish = new Wish(shard, otherThan);
+        if (add(wish, action)) {
+            look(wish);
         }
-        CompletableFuture<Void> shared = watches.putIfAbsent(shard, watch);
-        if (shared != null) {
-            return shared;
-        }
-        lookLater(shard, watch, LOOKS);
-        return watch;
+        return () -> withdraw(wish, action);
     }
 
-    private void lookLater(int shard, CompletableFuture<Void> watch, int looksLeft) {
-        NEXT_LOOK.execute(() -> {
-            if (looksLeft == 0 || hasLeader.test(shard)) {
-                watches.remove(shard);
-                watch.complete(null);
-            } else {
-                lookLater(shard, watch, looksLeft - 1);
-            }
-        });
+    /** Returns whether the wish is new. */
+    private synchronized boolean add(Wish wish, Runnable action) {
+        boolean isNew = !waiting.containsKey(wish);
+        waiting.computeIfAbsent(wish, _ -> new LinkedHashSet<>()).add(action);
+        return isNew;
+    }
+
+    private synchronized void withdraw(Wish wish, Runnable action) {
+        Set<Runnable> actions = waiting.get(wish);
+        if (actions != null) {
+            actions.remove(action);
+        }
+    }
+
+    private void look(Wish wish) {
+        // Taken first, so that news which comes during the look is not missed.
+        CompletableFuture<?> next = news.apply(wish.shard());
+        Server leader = leaders.apply(wish.shard());
+        List<Runnable> due = end(wish, leader != null && !leader.id().equals(wish.otherThan()));
+        if (due == null) {
+            var _ = next.thenRun(() -> look(wish));
+        } else {
+            due.forEach(Runnable::run);
+        }
+    }
+
+    /** The actions that are due, or null if the wish stands. */
+    private synchronized @Nullable List<Runnable> end(Wish wish, boolean granted) {
+        Set<Runnable> actions = waiting.getOrDefault(wish, Set.of());
+        if (!granted && !actions.isEmpty()) {
+            return null;
+        }
+        waiting.remove(wish);
+        return List.copyOf(actions);
     }
 }

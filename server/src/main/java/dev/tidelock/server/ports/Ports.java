@@ -13,21 +13,25 @@ import dev.tidelock.server.metrics.Metrics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds ports and opens sessions on them, for gRPC and HTTP alike. Any thread may call it, and none is blocked. */
 public final class Ports {
+    /** This server may be the one that is cut off, so in the end a client must try another. */
+    private static final long LONGEST_HOLD_MILLIS = 1000;
+
     private final Venue member;
     private final Directory directory;
     private final Metrics metrics;
-    private final LeaderWatch leaderWatch = new LeaderWatch(shard -> leader(shard) != null);
-    private final SuccessorWatch successorWatch = new SuccessorWatch(this::leader);
+    private final LeaderWatch leaderWatch;
 
     public Ports(Venue member, Metrics metrics) {
         this.member = member;
         this.directory = member.directory();
         this.metrics = metrics;
+        leaderWatch = new LeaderWatch(this::leader, directory::news);
     }
 
     /** Where the port runs. Fails if it does not exist, if that cannot be told just now, or if the token falls short. */
@@ -67,9 +71,18 @@ public final class Ports {
         return session;
     }
 
-    /** Completes once there is somewhere to send a client, here or elsewhere; or after a second without. */
+    /**
+     * Completes once there is somewhere to send a client, here or elsewhere; or after a second without. Clients that
+     * were sent away at once would keep coming back, and take the processor from the very copies that they wait for.
+     */
     public CompletableFuture<Void> awaitLeader(int shard) {
-        return leaderWatch.await(shard);
+        if (leader(shard) != null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var held = new CompletableFuture<Void>();
+        Runnable withdraw = leaderWatch.onLeader(shard, null, () -> held.complete(null));
+        return held.completeOnTimeout(null, LONGEST_HOLD_MILLIS, TimeUnit.MILLISECONDS)
+                .thenRun(withdraw);
     }
 
     /** Where a client should go instead. */
@@ -97,9 +110,12 @@ public final class Ports {
         return leader;
     }
 
-    /** See {@link SuccessorWatch#onSuccessor}. */
+    /**
+     * Runs the action once another server leads the shard. A paused leader neither answers nor closes its connection, so
+     * nothing else would move the requests that wait there. The result withdraws the action.
+     */
     Runnable onSuccessor(int shard, Server leader, Runnable action) {
-        return successorWatch.onSuccessor(shard, leader, action);
+        return leaderWatch.onLeader(shard, leader.id(), action);
     }
 
     void doubt(int shard) {
