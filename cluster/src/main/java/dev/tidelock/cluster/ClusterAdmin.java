@@ -1,10 +1,12 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
@@ -21,6 +23,10 @@ public interface ClusterAdmin {
     Undeploy.Reply undeploy(Undeploy request);
 
     Status.Reply status(Status request);
+
+    Top.Reply top(Top request);
+
+    Balance.Reply balance(Balance request);
 
     Why.Reply why(Why request);
 

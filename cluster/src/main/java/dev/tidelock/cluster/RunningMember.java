@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Services;
 import dev.tidelock.cluster.shard.Copies;
@@ -87,6 +88,7 @@ final class RunningMember implements Member {
         warmUps.serve();
         admin.serve(copies);
         new Orders(copies).serve(calls);
+        new Meter(copies, view, tally).serve(calls);
         new Queries(copies).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Regrouping(self.id(), copies, view).serve(calls);

@@ -9,15 +9,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param drained frozen, with no round unfinished and no item on its way to another shard
  * @param inDoubt prepared rounds that wait for their decision
+ * @param steps those decided here since the term began
  */
 public record PartReport(
-        String connector, long deployment, boolean frozen, boolean drained, int inDoubt, List<EndReport> ends) {
+        String connector,
+        long deployment,
+        boolean frozen,
+        boolean drained,
+        int inDoubt,
+        long steps,
+        List<EndReport> ends) {
     /**
      * One end.
      *
      * @param flowed steps that used it since the term began
+     * @param flowedBytes of the values in those uses
      * @param waiting operations at a port, items in a buffer as this end knows them, or 1 for a cell whose content is
      *     not its initial one
+     * @param heldBytes of the items in a buffer as this end knows them
      * @param capacity of a buffer; otherwise 0
      * @param overLimit whether it holds as many bytes as it may
      * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
@@ -28,7 +37,9 @@ public record PartReport(
             End.Kind kind,
             String name,
             long flowed,
+            long flowedBytes,
             long waiting,
+            long heldBytes,
             int capacity,
             boolean overLimit,
             @Nullable Long nextItem,

@@ -2,11 +2,13 @@ package dev.tidelock.cluster.admin;
 
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
@@ -16,6 +18,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
 /** Takes an operator's requests at this server. Changes go to the catalog's leader; questions go to the shards. */
 public final class AdminDesk implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
+    private static final Duration TOP_PATIENCE = Duration.ofSeconds(4);
     private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
     /** Beyond this many, the catalog's leader asks the servers for their status: it has connections to all already. */
     private static final int MAX_ASKED_DIRECTLY = 64;
@@ -106,6 +110,22 @@ public final class AdminDesk implements ClusterAdmin {
                 ? Census.take(catalog, calls, servers, withFills)
                 : Census.takeThrough(agent, catalog, calls, servers, withFills);
         return census.status(self, deployments, request.connector() != null);
+    }
+
+    @Override
+    public Top.Reply top(Top request) {
+        Catalog catalog = fresh();
+        try {
+            return leaderCalls.call(Shard.CATALOG, Controller.TOP, request, TOP_PATIENCE);
+        } catch (ClusterException e) {
+            // The load can be seen without the catalog's leader. Only the balancer's view of it cannot.
+            return Ranking.take(calls, catalog, Ranking.Opinion.NONE);
+        }
+    }
+
+    @Override
+    public Balance.Reply balance(Balance request) {
+        return change(Controller.BALANCE, request, DEPLOY_PATIENCE);
     }
 
     @Override

@@ -181,7 +181,7 @@ final class Census {
         } else if (shard.copies().size() < Math.min(Shard.COPIES, members.size())) {
             needs.add("more copies");
         }
-        String preferred = shard.copies().getFirst();
+        String preferred = shard.preferred();
         if (needs.isEmpty() && lead == null) {
             needs.add("an election");
         } else if (needs.isEmpty() && lead != null && !lead.used() && !preferred.equals(leader)) {

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.Server;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +20,33 @@ public record Catalog(
         long version,
         Table<String, Enrolment> servers,
         Table<Integer, Shard> shards,
-        Table<String, Deployment> deployments) {
+        Table<String, Deployment> deployments,
+        Table<String, String> settings) {
     public static final int FORMAT = 1;
-    public static final Catalog EMPTY = new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Table.empty());
+    public static final Catalog EMPTY =
+            new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Table.empty(), Table.empty());
+
+    /** The setting that says whether the balancer is on. */
+    static final String BALANCING = "balancing";
 
     public Catalog {
         if (format != FORMAT) {
             throw new UnknownFormatException("the catalog", format, FORMAT);
         }
+        // Release 0.1 had none.
+        settings = Objects.requireNonNullElse(settings, Table.empty());
     }
 
     /** The rows that changed after {@code earlier}. */
     public Catalog since(long earlier) {
         return new Catalog(
-                format, clusterId, version, servers.since(earlier), shards.since(earlier), deployments.since(earlier));
+                format,
+                clusterId,
+                version,
+                servers.since(earlier),
+                shards.since(earlier),
+                deployments.since(earlier),
+                settings.since(earlier));
     }
 
     /** Applies a delta that was taken since this version or an earlier one. */
@@ -46,13 +60,24 @@ public record Catalog(
                 delta.version,
                 servers.merge(delta.servers),
                 shards.merge(delta.shards),
-                deployments.merge(delta.deployments));
+                deployments.merge(delta.deployments),
+                settings.merge(delta.settings));
     }
 
     /** A delta that rewrites every row at {@code later}. */
     public Catalog rewrittenAt(long later) {
         return new Catalog(
-                format, clusterId, later, servers.stamped(later), shards.stamped(later), deployments.stamped(later));
+                format,
+                clusterId,
+                later,
+                servers.stamped(later),
+                shards.stamped(later),
+                deployments.stamped(later),
+                settings.stamped(later));
+    }
+
+    public boolean balancing() {
+        return !"false".equals(settings.get(BALANCING));
     }
 
     public @Nullable Server server(String id) {

@@ -11,6 +11,7 @@ public final class Edit {
     private final Map<String, Table.Row<Enrolment>> servers = new HashMap<>();
     private final Map<Integer, Table.Row<Shard>> shards = new HashMap<>();
     private final Map<String, Table.Row<Deployment>> deployments = new HashMap<>();
+    private final Map<String, Table.Row<String>> settings = new HashMap<>();
     private final Map<Long, ByteString> definitions = new HashMap<>();
     private String clusterId;
 
@@ -48,8 +49,12 @@ public final class Edit {
         definitions.put(layout, Codec.pack(definition));
     }
 
+    public void setBalancing(boolean on) {
+        settings.put(Catalog.BALANCING, new Table.Row<>(version(), Boolean.toString(on)));
+    }
+
     public boolean isEmpty() {
-        return servers.isEmpty() && shards.isEmpty() && deployments.isEmpty();
+        return servers.isEmpty() && shards.isEmpty() && deployments.isEmpty() && settings.isEmpty();
     }
 
     public CatalogMachine.Entry entry() {
@@ -60,7 +65,8 @@ public final class Edit {
                         version(),
                         new Table<>(servers),
                         new Table<>(shards),
-                        new Table<>(deployments)),
+                        new Table<>(deployments),
+                        new Table<>(settings)),
                 definitions);
     }
 }

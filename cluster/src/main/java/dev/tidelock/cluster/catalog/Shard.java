@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param site where it should be led
  * @param siteDurable whether all its copies must be at {@code site}
  * @param home the server for which it was made, and to which it returns; null once that has been removed
- * @param copies server ids, the preferred leader first
+ * @param copies server ids, the usual leader first
  * @param target the copies that it is moving to; empty if it is at rest
  * @param joiners every server that was in {@code target} since it was last at rest. A move that was given up may have
  *     made them members, so they keep their copies until a later move ends.
+ * @param lentTo the copy that the balancer wants to lead instead of the first; null if none
  */
 public record Shard(
         int id,
@@ -22,14 +23,15 @@ public record Shard(
         @Nullable String home,
         List<String> copies,
         List<String> target,
-        List<String> joiners) {
+        List<String> joiners,
+        @Nullable String lentTo) {
     /** The id of the group that holds the catalog. It runs no connector. */
     public static final int CATALOG = 0;
 
     public static final int COPIES = 3;
 
     public static Shard of(int id, String site, boolean siteDurable, @Nullable String home, List<String> copies) {
-        return new Shard(id, site, siteDurable, home, copies, List.of(), List.of());
+        return new Shard(id, site, siteDurable, home, copies, List.of(), List.of(), null);
     }
 
     /** How messages name a shard. */
@@ -56,14 +58,28 @@ public record Shard(
                 .distinct()
                 .filter(server -> !copies.contains(server))
                 .toList();
-        return new Shard(id, site, siteDurable, home, copies, next, joining);
+        return new Shard(id, site, siteDurable, home, copies, next, joining, lentIfAmong(next));
     }
 
     public Shard restingOn(List<String> next) {
-        return of(id, site, siteDurable, home, next);
+        return new Shard(id, site, siteDurable, home, next, List.of(), List.of(), lentIfAmong(next));
+    }
+
+    /** The copy that should lead. */
+    public String preferred() {
+        return lentTo == null ? intended().getFirst() : lentTo;
+    }
+
+    public Shard ledBy(String server) {
+        String lent = server.equals(intended().getFirst()) ? null : server;
+        return new Shard(id, site, siteDurable, home, copies, target, joiners, lent);
+    }
+
+    private @Nullable String lentIfAmong(List<String> next) {
+        return lentTo != null && next.indexOf(lentTo) > 0 ? lentTo : null;
     }
 
     public Shard withHome(@Nullable String server) {
-        return new Shard(id, site, siteDurable, server, copies, target, joiners);
+        return new Shard(id, site, siteDurable, server, copies, target, joiners, lentTo);
     }
 }

@@ -2,8 +2,10 @@ package dev.tidelock.cluster.control;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
@@ -52,6 +54,10 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Membership.Remove, Membership.Reply> REMOVE =
             new Method<>("remove-server", Membership.Remove.class, Membership.Reply.class);
 
+    public static final Method<Top, Top.Reply> TOP = new Method<>("top", Top.class, Top.Reply.class);
+    public static final Method<Balance, Balance.Reply> BALANCE =
+            new Method<>("balancer", Balance.class, Balance.Reply.class);
+
     /** Records that a shard has been forced to go on with its survivors. */
     public static final Method<Regrouping.Force, Boolean> FORCED =
             new Method<>("forced", Regrouping.Force.class, Boolean.class);
@@ -60,7 +66,12 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Catalog, Boolean> REWRITE = new Method<>("rewrite", Catalog.class, Boolean.class);
 
     private record Term(
-            CatalogWriter writer, Roster roster, Deployer deployer, Departures departures, ExecutorService threads) {}
+            CatalogWriter writer,
+            Roster roster,
+            Deployer deployer,
+            Departures departures,
+            Balancing balancing,
+            ExecutorService threads) {}
 
     private final MemberConfig config;
     private final CatalogView view;
@@ -85,6 +96,8 @@ public final class Controller implements Copy.CatalogDuty {
         serve(UNDEPLOY, (term, request) -> term.deployer().undeploy(request));
         serve(DRAIN, (term, request) -> term.departures().drain(request));
         serve(REMOVE, (term, request) -> term.departures().remove(request));
+        serve(TOP, (term, _) -> term.balancing().top());
+        serve(BALANCE, (term, request) -> term.balancing().set(request));
         serve(REWRITE, (term, catalog) -> {
             term.writer().rewrite(catalog);
             return true;
@@ -153,7 +166,10 @@ public final class Controller implements Copy.CatalogDuty {
         Geography geography = new Geography(calls, writer::committed, roster);
         Deployer deployer = new Deployer(writer, roster, geography, new Rollouts(writer, calls, leaders, threads));
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
-        current = new Term(writer, roster, deployer, new Departures(writer, view), threads);
+        Moves moves = new Moves();
+        Balancing balancing = new Balancing(writer, calls, moves, threads);
+        current = new Term(writer, roster, deployer, new Departures(writer, view), balancing, threads);
+        threads.execute(balancing::run);
         threads.execute(() -> {
             found(writer, group.get().status().members());
             while (!Waiting.stopping()) {

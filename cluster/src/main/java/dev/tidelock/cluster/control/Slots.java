@@ -83,7 +83,7 @@ final class Slots {
     }
 
     private boolean atHome(Shard shard) {
-        String leader = shard.intended().getFirst();
+        String leader = shard.preferred();
         return leader.equals(shard.home()) && roster.present(leader);
     }
 

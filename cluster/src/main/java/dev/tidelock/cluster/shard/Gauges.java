@@ -111,6 +111,16 @@ public final class Gauges {
             long places = sum(parts, reading, PartReport.EndReport::capacity);
             long waiting = sum(parts, End.Kind::port, PartReport.EndReport::waiting);
             all.add(gauge("in_doubt_rounds", "Prepared rounds that wait for a decision", labels, inDoubt));
+            Predicate<End.Kind> putting = kind -> kind == End.Kind.PUT;
+            Predicate<End.Kind> taking = kind -> kind == End.Kind.TAKE;
+            long steps = parts.stream().mapToLong(PartReport::steps).sum();
+            long puts = sum(parts, putting, PartReport.EndReport::flowed);
+            long takes = sum(parts, taking, PartReport.EndReport::flowed);
+            long bytes = sum(parts, reading, PartReport.EndReport::heldBytes);
+            all.add(new Reading("connector_steps", "Steps decided here", true, labels, (double) steps));
+            all.add(new Reading("connector_puts", "Puts that steps took here", true, labels, (double) puts));
+            all.add(new Reading("connector_takes", "Takes that steps served here", true, labels, (double) takes));
+            all.add(gauge("buffer_bytes", "Bytes of the items in the buffers read here", labels, bytes));
             all.add(gauge("buffer_items", "Items in the buffers read here", labels, items));
             all.add(gauge(
                     "buffer_items_crossing",

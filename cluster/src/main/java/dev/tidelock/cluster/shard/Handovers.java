@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ final class Handovers {
         CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
         Deadline calm = Deadline.after(Duration.ZERO);
         int doublings;
+
+        @Nullable
+        String lentTo;
+
+        /** Whether the balancer has just chosen the leader. It has its own guards against flapping. */
+        boolean ordered;
     }
 
     private final String self;
@@ -60,14 +67,17 @@ final class Handovers {
             if (copy.broken()) {
                 abandon(copy);
             } else if (shard != null && shard.id() != Shard.CATALOG) {
-                returnHome(catalog, copy, shard.intended().getFirst());
+                returnHome(catalog, copy, shard);
             }
         }
     }
 
-    private void returnHome(Catalog catalog, Copy copy, String preferred) {
+    private void returnHome(Catalog catalog, Copy copy, Shard shard) {
         Return state = returns.computeIfAbsent(copy.shard(), _ -> new Return());
         EngineHost host = copy.host();
+        String preferred = shard.preferred();
+        state.ordered = host != null && (state.ordered || !Objects.equals(state.lentTo, shard.lentTo()));
+        state.lentTo = shard.lentTo();
         if (host == null || preferred.equals(self) || !state.transfer.isDone()) {
             state.due = null;
             return;
@@ -82,8 +92,9 @@ final class Handovers {
             state.doublings = state.calm.passed() ? 0 : state.doublings;
             state.due = Deadline.after(report.used() ? returnAfter.multipliedBy(1L << state.doublings) : Duration.ZERO);
         }
-        if (state.due.passed()) {
-            LOG.info("Giving shard {} back to {}", copy.shard(), preferred);
+        if (state.ordered || state.due.passed()) {
+            LOG.info("Giving shard {} {} {}", copy.shard(), shard.lentTo() == null ? "back to" : "to", preferred);
+            state.ordered = false;
             state.due = null;
             if (report.used()) {
                 state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);

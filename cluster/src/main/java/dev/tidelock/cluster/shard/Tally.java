@@ -12,4 +12,8 @@ public final class Tally {
     final LongAdder turnNanos = new LongAdder();
     final LongAdder framesSent = new LongAdder();
     final LongAdder framesDropped = new LongAdder();
+
+    public long turnNanos() {
+        return turnNanos.sum();
+    }
 }

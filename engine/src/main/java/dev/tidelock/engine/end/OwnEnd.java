@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class OwnEnd extends LiveEnd {
     public final EndStore store;
     public long flowed;
+    public long flowedBytes;
 
     protected OwnEnd(EndStore store, Region region, int index) {
         super(store.end(), region, region.own, index);
@@ -101,6 +102,7 @@ public abstract class OwnEnd extends LiveEnd {
      */
     public void applied(Hold use, Effect.Use effect, boolean durable) {
         flowed++;
+        flowedBytes += use.value() == null ? 0 : use.value().size();
         contentUnreported = true;
         region.report(this);
         Lane lane = use.lane();

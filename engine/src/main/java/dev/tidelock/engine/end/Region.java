@@ -75,6 +75,7 @@ public abstract class Region {
     public void stepHappened(List<Hold> holds) {
         long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
         context.count(Counter.STEPS);
+        part.steps++;
         if (Journal.isNegotiated(stepId)) {
             context.count(Counter.NEGOTIATED_STEPS);
         }

@@ -26,6 +26,7 @@ public final class LivePart {
     public final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
     public long waitingBytes;
     public long keptBytes;
+    public long steps;
 
     /** By end, the last record with a change that no coordinator could repeat. */
     private final long[] changedInRecord;

@@ -28,6 +28,7 @@ final class Inspection {
                 !part.live.isRunning(),
                 part.isDrained(),
                 part.store.prepared().size(),
+                part.live.steps,
                 part.ends().stream().map(Inspection::report).toList());
     }
 
@@ -75,7 +76,9 @@ final class Inspection {
                 end.kind(),
                 end.definition.name(),
                 end.flowed,
+                end.flowedBytes,
                 waiting,
+                end.store.items().bytes(),
                 capacity,
                 end.isOverLimit(),
                 nextItem,

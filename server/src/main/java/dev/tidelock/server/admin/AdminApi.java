@@ -2,11 +2,13 @@ package dev.tidelock.server.admin;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
@@ -46,16 +48,18 @@ public final class AdminApi implements AutoCloseable {
 
     public AdminApi(ClusterAdmin cluster) {
         this.cluster = cluster;
-        methods = Map.of(
-                "deploy", onConnector(Deploy.class, Deploy::name, cluster::deploy),
-                "undeploy", onConnector(Undeploy.class, Undeploy::name, cluster::undeploy),
-                "inspect", onConnector(Inspect.class, Inspect::connector, cluster::inspect),
-                "describe", onConnector(Describe.class, Describe::connector, cluster::describe),
-                "status", new Method<>(Status.class, this::status),
-                "why", new Method<>(Why.class, this::why),
-                "drain", onCluster(Membership.Drain.class, cluster::drain),
-                "remove", onCluster(Membership.Remove.class, cluster::remove),
-                "recover", onCluster(Membership.Recover.class, cluster::recover));
+        methods = Map.ofEntries(
+                Map.entry("deploy", onConnector(Deploy.class, Deploy::name, cluster::deploy)),
+                Map.entry("undeploy", onConnector(Undeploy.class, Undeploy::name, cluster::undeploy)),
+                Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, cluster::inspect)),
+                Map.entry("describe", onConnector(Describe.class, Describe::connector, cluster::describe)),
+                Map.entry("status", new Method<>(Status.class, this::status)),
+                Map.entry("why", new Method<>(Why.class, this::why)),
+                Map.entry("drain", onCluster(Membership.Drain.class, cluster::drain)),
+                Map.entry("remove", onCluster(Membership.Remove.class, cluster::remove)),
+                Map.entry("recover", onCluster(Membership.Recover.class, cluster::recover)),
+                Map.entry("top", new Method<>(Top.class, this::top)),
+                Map.entry("balancer", onCluster(Balance.class, cluster::balance)));
     }
 
     public Set<String> methods() {
@@ -106,8 +110,8 @@ public final class AdminApi implements AutoCloseable {
     private Status.Reply status(Status request, Grants grants) {
         if (request.connector() != null) {
             requireAdmin(grants, request.connector());
-        } else if (grants.admin().isEmpty()) {
-            throw Failure.FORBIDDEN.because("the token has no admin right");
+        } else {
+            requireAnyAdmin(grants);
         }
         Status.Reply all = cluster.status(request);
         return new Status.Reply(
@@ -119,6 +123,20 @@ public final class AdminApi implements AutoCloseable {
                 all.shards(),
                 all.connectors().stream()
                         .filter(connector -> grants.administers(connector.name()))
+                        .toList());
+    }
+
+    private Top.Reply top(Top request, Grants grants) {
+        requireAnyAdmin(grants);
+        Top.Reply all = cluster.top(request);
+        return new Top.Reply(
+                all.connectors().stream()
+                        .filter(connector -> grants.administers(connector.name()))
+                        .toList(),
+                all.servers(),
+                all.balancing(),
+                all.moves().stream()
+                        .filter(move -> move.connector() == null || grants.administers(move.connector()))
                         .toList());
     }
 
@@ -144,6 +162,12 @@ public final class AdminApi implements AutoCloseable {
             }
             return body.apply(request);
         });
+    }
+
+    private static void requireAnyAdmin(Grants grants) {
+        if (grants.admin().isEmpty()) {
+            throw Failure.FORBIDDEN.because("the token has no admin right");
+        }
     }
 
     private static void requireAdmin(Grants grants, String connector) {

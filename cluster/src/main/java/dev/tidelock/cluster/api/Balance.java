@@ -1,0 +1,9 @@
+package dev.tidelock.cluster.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** Turns the balancer on or off for the whole cluster, or with null only asks which it is. */
+public record Balance(@Nullable Boolean on) {
+    /** How it is now. */
+    public record Reply(boolean on) {}
+}

@@ -1,0 +1,188 @@
+package dev.tidelock.cluster.balance;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.api.Top;
+import dev.tidelock.cluster.balance.Planner.Tolerance;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.load.Ranking;
+import dev.tidelock.cluster.load.ServerLoad;
+import dev.tidelock.cluster.load.Usage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns measurements into decisions. It keeps what makes a {@link Picture} steady, and asks the {@link Planner}. It has
+ * no thread or clock: times are seconds on its caller's. Any thread may call it.
+ */
+public final class Balancer {
+    /** So long must something be clearly amiss before anything is done. */
+    private static final double AMISS_SECONDS = 2;
+
+    /** So long after the last decision, the cluster counts as balanced. */
+    private static final double SETTLING_SECONDS = 12;
+
+    /** A server that has not answered for this long is given nothing, and a shard's leader is no longer known. */
+    private static final double SILENT_SECONDS = 4;
+
+    /** A connector catches up for about this long after a pause. */
+    private static final double CATCHING_UP_SECONDS = 2.5;
+
+    /** The cores that one server can use, however large its machine. */
+    private static final double CORES_PER_SERVER = 2;
+
+    private static final int REMEMBERED = 64;
+
+    private static final class Entry {
+        final Decision decision;
+        final double began;
+        String state = "moving";
+
+        Entry(Decision decision, double began) {
+            this.decision = decision;
+            this.began = began;
+        }
+    }
+
+    private record Heard(double at, int machineCores, Set<Integer> led) {}
+
+    private final Demands demands = new Demands();
+    private final Speeds speeds = new Speeds();
+    private final Rests<String> connectorRests = new Rests<>(8);
+    private final Rests<Integer> shardRests = new Rests<>(20);
+    private final Rests<Integer> shunnings = new Rests<>(5);
+    private final Map<String, Heard> heard = new HashMap<>();
+    private final Map<String, Double> disturbedUntil = new HashMap<>();
+    private final List<Entry> underWay = new ArrayList<>();
+    private final Deque<Entry> recent = new ArrayDeque<>();
+    private @Nullable Picture picture;
+    private double reviewed = Double.NaN;
+    private double lastCalm = Double.NaN;
+    private double lastDecided = Double.NEGATIVE_INFINITY;
+
+    /** Takes in the servers' measurements, and returns what to do. Each decision must be {@linkplain #ended ended}. */
+    public synchronized List<Decision> review(Catalog catalog, Map<String, ServerLoad> loads, double now) {
+        note(catalog, loads, now);
+        Picture seen = draw(catalog, now);
+        picture = seen;
+        if (now - lastDecided > SETTLING_SECONDS || !catalog.balancing()) {
+            if (!catalog.balancing()
+                    || Double.isNaN(lastCalm)
+                    || Planner.plan(seen, Tolerance.WIDE).isEmpty()) {
+                lastCalm = now;
+            }
+            if (now - lastCalm <= AMISS_SECONDS) {
+                return List.of();
+            }
+        }
+        List<Decision> decisions = Planner.plan(seen, Tolerance.NARROW);
+        decisions.forEach(decision -> begin(decision, now));
+        lastCalm = now;
+        return decisions;
+    }
+
+    public synchronized void ended(Decision decision, boolean done, double now) {
+        underWay.stream()
+                .filter(entry -> entry.decision.equals(decision))
+                .forEach(entry -> entry.state = done ? "done" : "failed");
+        underWay.removeIf(entry -> entry.decision.equals(decision));
+        switch (decision) {
+            case Decision.Lead lead -> shardRests.begin(lead.shard(), now);
+            case Decision.Move move -> {
+                connectorRests.begin(move.connector(), now);
+                disturbedUntil.put(move.connector(), now + CATCHING_UP_SECONDS);
+                if (!done) {
+                    shunnings.begin(move.toShard(), now);
+                }
+            }
+        }
+    }
+
+    public synchronized Ranking.Opinion opinion(double now) {
+        Map<String, Double> loads = new HashMap<>();
+        Map<String, Double> machineSpeeds = new HashMap<>();
+        if (picture != null) {
+            for (Scales.Machine machine : new Scales(picture).machines()) {
+                loads.put(machine.name, Math.max(0, machine.cores));
+                machineSpeeds.put(machine.name, speeds.of(machine.name));
+            }
+        }
+        return new Ranking.Opinion(
+                loads,
+                machineSpeeds,
+                recent.stream()
+                        .map(entry -> new Top.Move(
+                                Math.rint(10 * (now - entry.began)) / 10,
+                                entry.decision instanceof Decision.Move move ? move.connector() : null,
+                                entry.decision.shard(),
+                                entry.decision.from(),
+                                entry.decision.to(),
+                                entry.decision.reason(),
+                                entry.state))
+                        .toList());
+    }
+
+    private void begin(Decision decision, double now) {
+        Entry entry = new Entry(decision, now);
+        underWay.add(entry);
+        recent.addFirst(entry);
+        if (recent.size() > REMEMBERED) {
+            recent.removeLast();
+        }
+        if (decision instanceof Decision.Move move) {
+            disturbedUntil.put(move.connector(), Double.POSITIVE_INFINITY);
+        }
+        lastDecided = now;
+    }
+
+    private void note(Catalog catalog, Map<String, ServerLoad> loads, double now) {
+        double seconds = Double.isNaN(reviewed) ? 0 : now - reviewed;
+        reviewed = now;
+        heard.values().removeIf(last -> now - last.at() > SILENT_SECONDS);
+        disturbedUntil.values().removeIf(until -> until < now);
+        Map<String, List<Usage>> machines = new HashMap<>();
+        loads.forEach((id, load) -> {
+            Server server = catalog.server(id);
+            if (server != null) {
+                heard.put(id, new Heard(now, load.usage().machineCores(), load.led()));
+                machines.computeIfAbsent(server.machine(), _ -> new ArrayList<>())
+                        .add(load.usage());
+            }
+        });
+        speeds.note(machines, seconds);
+        demands.note(catalog, loads.values(), disturbedUntil.keySet(), seconds);
+    }
+
+    private Picture draw(Catalog catalog, double now) {
+        Map<Integer, String> leaders = new HashMap<>();
+        Map<String, Double> capacities = new HashMap<>();
+        // Oldest first, so that the latest claim to a shard stands.
+        heard.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue((a, b) -> Double.compare(a.at(), b.at())))
+                .forEach(entry -> {
+                    Heard last = entry.getValue();
+                    last.led().forEach(shard -> leaders.put(shard, entry.getKey()));
+                    // About half of a machine goes to its network, and to keeping queues short.
+                    double usable = last.machineCores() / 2.0;
+                    capacities.compute(
+                            catalog.requireServer(entry.getKey()).server().machine(),
+                            (_, others) -> Math.min(usable, (others == null ? 0 : others) + CORES_PER_SERVER));
+                });
+        capacities.replaceAll((machine, cores) -> cores * speeds.of(machine));
+        return new Picture(
+                catalog,
+                capacities,
+                Set.copyOf(heard.keySet()),
+                leaders,
+                Map.copyOf(demands.all()),
+                underWay.stream().map(entry -> entry.decision).toList(),
+                connectorRests.resting(now),
+                shardRests.resting(now),
+                shunnings.resting(now));
+    }
+}

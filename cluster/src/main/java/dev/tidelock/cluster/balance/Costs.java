@@ -1,0 +1,73 @@
+package dev.tidelock.cluster.balance;
+
+import dev.tidelock.cluster.load.Traffic;
+
+/** What work costs a machine, in cores. Only the ratios steer the balancer, apart from what counts as idle. */
+final class Costs {
+    private static final double MICRO = 1e-6;
+
+    /** Finding a step, and applying each of its uses. */
+    private static final double STEP = 1.5 * MICRO;
+
+    private static final double USE = 0.5 * MICRO;
+    private static final double FOLLOWED_USE = 0.15 * MICRO;
+    /** Decoding a put or take, and encoding its answer. */
+    private static final double OPERATION = 1 * MICRO;
+    /** A client's request and its answer. */
+    private static final double MESSAGE = 50 * MICRO;
+
+    /** A byte sent or received, with its encryption. */
+    private static final double BYTE = 0.003 * MICRO;
+
+    private static final double LOGGED_BYTE = 0.002 * MICRO;
+    private static final int FOLLOWERS = 2;
+
+    /** A busy shard cuts about this many records a second, however many steps they hold. */
+    private static final double RECORDS = 150;
+
+    private static final double LED_RECORD = 250 * MICRO;
+    private static final double FOLLOWED_RECORD = 120 * MICRO;
+    /** A part trades about this many frames a second with each neighbour. */
+    private static final double FRAMES = 200;
+
+    private static final double FRAME = 20 * MICRO;
+
+    /** Each further machine with which a machine exchanges messages wakes it at other moments. */
+    static final double PEER = 0.015;
+
+    /** Fewer uses a second than this keep no connection busy. */
+    private static final double BUSY_USES = 20;
+
+    private Costs() {}
+
+    /** The engine's share of {@link #leading}. */
+    static double firing(Traffic traffic) {
+        return traffic.steps() * STEP + traffic.uses() * USE;
+    }
+
+    static double leading(Traffic traffic, int neighbours) {
+        return firing(traffic)
+                + (traffic.puts() + traffic.takes()) * OPERATION
+                + traffic.messages() * MESSAGE
+                + neighbours * Math.min(traffic.uses(), FRAMES) * FRAME
+                + (traffic.clientBytes() + traffic.carriedBytes() * (FOLLOWERS + Math.min(neighbours, 2))) * BYTE
+                + traffic.carriedBytes() * LOGGED_BYTE;
+    }
+
+    static double following(Traffic traffic) {
+        return traffic.uses() * FOLLOWED_USE + traffic.carriedBytes() * (BYTE + LOGGED_BYTE);
+    }
+
+    /** What a shard's records cost its leader, apart from what is in them. */
+    static double leadingRecords(double uses) {
+        return Math.min(uses, RECORDS) * LED_RECORD;
+    }
+
+    static double followingRecords(double uses) {
+        return Math.min(uses, RECORDS) * FOLLOWED_RECORD;
+    }
+
+    static boolean talks(double uses) {
+        return uses >= BUSY_USES;
+    }
+}

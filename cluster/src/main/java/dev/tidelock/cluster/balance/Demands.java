@@ -1,0 +1,93 @@
+package dev.tidelock.cluster.balance;
+
+import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.balance.Picture.PartName;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.load.ServerLoad;
+import dev.tidelock.cluster.load.Traffic;
+import dev.tidelock.cluster.load.Usage;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What each part asks for, smoothed over its last measurements. It remembers a part through a move or a failover. */
+final class Demands {
+    /** Traffic that stays within this factor of what it was is smoothed slowly, since that is mostly noise. */
+    private static final double CHANGE = 1.5;
+
+    private static final double CHANGING_SECONDS = 2;
+    private static final double STEADY_SECONDS = 6;
+
+    /** Long enough for a cold server's code to be compiled, which would otherwise pass for a dear connector. */
+    private static final double SURPLUS_SECONDS = 30;
+
+    /** Machines differ by this much, so only engine time beyond this many times the estimate is a surplus. */
+    private static final double TOLERATED = 3;
+
+    private final Map<PartName, Demand> demands = new HashMap<>();
+
+    Map<PartName, Demand> all() {
+        return demands;
+    }
+
+    /** {@code disturbed} connectors are moving, or catching up after that, so their rates mean nothing. */
+    void note(Catalog catalog, Collection<ServerLoad> loads, Set<String> disturbed, double seconds) {
+        Set<Long> deployed = catalog.deployments().stream()
+                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
+                .map(deployment -> deployment.layout().id())
+                .collect(Collectors.toSet());
+        demands.keySet().removeIf(part -> !deployed.contains(part.deployment()));
+        for (ServerLoad load : loads) {
+            double surplusShare = surplusShare(load);
+            for (ServerLoad.PartLoad part : load.parts()) {
+                Deployment deployment = catalog.deployed(part.connector());
+                Layout.PartPlace place =
+                        deployment == null || deployment.layout().id() != part.deployment()
+                                ? null
+                                : deployment.layout().part(part.shard());
+                Traffic traffic = part.traffic();
+                if (place != null && traffic != null && !disturbed.contains(part.connector())) {
+                    Demand measured = new Demand(traffic, surplusShare * Costs.firing(traffic), null);
+                    demands.compute(
+                            new PartName(part.deployment(), place.origin()),
+                            (_, known) -> smoothed(
+                                    Objects.requireNonNullElse(known, new Demand(traffic, 0, null)),
+                                    measured,
+                                    seconds));
+                }
+            }
+        }
+    }
+
+    private static Demand smoothed(Demand known, Demand measured, double seconds) {
+        double before = known.traffic().uses();
+        double now = measured.traffic().uses();
+        boolean changing = now > CHANGE * before || before > CHANGE * now;
+        double weight = -Math.expm1(-seconds / (changing ? CHANGING_SECONDS : STEADY_SECONDS));
+        return new Demand(
+                known.traffic().towards(measured.traffic(), weight),
+                known.surplus() - Math.expm1(-seconds / SURPLUS_SECONDS) * (measured.surplus() - known.surplus()),
+                measured.clientSite());
+    }
+
+    /** The server's unexplained engine time, as a multiple of what its traffic explains. */
+    private static double surplusShare(ServerLoad load) {
+        double firing = load.parts().stream()
+                .map(ServerLoad.PartLoad::traffic)
+                .filter(Objects::nonNull)
+                .mapToDouble(Costs::firing)
+                .sum();
+        Usage usage = load.usage();
+        if (firing == 0 || usage.cpu() <= 0) {
+            return 0;
+        }
+        double running = usage.engines() * usage.cpu() / (usage.cpu() + usage.waiting());
+        double explained = firing + load.led().size() * Costs.leadingRecords(Double.MAX_VALUE);
+        return Math.max(0, Math.min(running, usage.cpu()) - TOLERATED * explained) / firing;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tidelock.cluster.balance;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.load.Traffic;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a decision rests on.
+ *
+ * @param capacities by machine, in cores
+ * @param present the servers that have answered lately
+ * @param leaders by shard, where one is known
+ * @param underWay decisions that the catalog may not show yet
+ * @param restingConnectors those that moved too lately to move again, as {@code restingShards} changed leader
+ * @param shunned shards to which a move has just failed
+ */
+record Picture(
+        Catalog catalog,
+        Map<String, Double> capacities,
+        Set<String> present,
+        Map<Integer, String> leaders,
+        Map<PartName, Demand> demands,
+        List<Decision> underWay,
+        Set<String> restingConnectors,
+        Set<Integer> restingShards,
+        Set<Integer> shunned) {
+
+    /** A name that a part keeps when it moves. */
+    record PartName(long deployment, int origin) {}
+
+    /**
+     * What a part asks of the machines that run it.
+     *
+     * @param surplus cores that its engine takes beyond what its traffic explains, as dear expressions do
+     * @param clientSite where most of its clients are, if that is known
+     */
+    record Demand(Traffic traffic, double surplus, @Nullable String clientSite) {
+        static final Demand NONE = new Demand(Traffic.NONE, 0, null);
+    }
+}

@@ -1,0 +1,389 @@
+package dev.tidelock.cluster.balance;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.balance.Scales.Group;
+import dev.tidelock.cluster.balance.Scales.Machine;
+import dev.tidelock.cluster.balance.Scales.Piece;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Mobility;
+import dev.tidelock.cluster.catalog.Shard;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what to change. The result depends on its arguments alone. */
+final class Planner {
+    /**
+     * How much unevenness is let be. The gap between the two keeps noise from causing moves.
+     *
+     * @param band how far above the mean a machine's strain may be
+     * @param leastRelief the share of a machine's work that a change must be worth
+     */
+    record Tolerance(double band, double leastRelief) {
+        /** To begin moving. */
+        static final Tolerance WIDE = new Tolerance(1.3, 0.05);
+        /** To go on, once begun. */
+        static final Tolerance NARROW = new Tolerance(1.1, 0.015);
+    }
+
+    static final int CHANGES_AT_ONCE = 24;
+    private static final int MOVES_PER_SHARD = 3;
+
+    /** A machine with less strain than this has nothing to gain. */
+    private static final double EASY = 0.2;
+
+    /** A change pauses what it moves, so it must be worth this share of that. */
+    private static final double TOLL = 0.2;
+
+    /** A change of leader pauses a whole shard, and must leave the new leader's machine this far below the old. */
+    private static final double LEAD_MARGIN = 0.8;
+
+    /** Of parts that give as much relief for their size, those of about this many cores or more go first. */
+    private static final double SMALL_PART = 0.02;
+
+    /** The share of a move's relief that counts if it takes a part away from its clients. */
+    private static final double AWAY_FROM_CLIENTS = 0.5;
+
+    private static final int TARGETS_PER_SITE = 6;
+    private static final int PIECES_PER_SHARD = 48;
+
+    /** {@code relief} is in cores, as if they were taken off the machine to be relieved and went nowhere. */
+    private record Option(Piece piece, Group to, double relief) {
+        double worth() {
+            return relief / (piece.leading + SMALL_PART);
+        }
+    }
+
+    private final Picture picture;
+    private final Tolerance tolerance;
+    private final Scales scales;
+    private final double mean;
+    private final List<Decision> decisions = new ArrayList<>();
+    private final Set<String> takenConnectors;
+    private final Set<Integer> changingLeader = new HashSet<>();
+    private final Map<Integer, Integer> movesByShard = new HashMap<>();
+    private @Nullable List<Group> cheapest;
+
+    private Planner(Picture picture, Tolerance tolerance) {
+        this.picture = picture;
+        this.tolerance = tolerance;
+        scales = new Scales(picture);
+        mean = scales.meanStrain();
+        takenConnectors = new HashSet<>(picture.restingConnectors());
+        picture.underWay().forEach(this::reserve);
+    }
+
+    /** Changes that may all be made at once. */
+    static List<Decision> plan(Picture picture, Tolerance tolerance) {
+        Planner planner = new Planner(picture, tolerance);
+        planner.returnLeads();
+        planner.relieveMachines();
+        planner.tidy();
+        return planner.decisions;
+    }
+
+    private void returnLeads() {
+        for (Group group : scales.groups()) {
+            String home = group.shard.intended().getFirst();
+            if (group.shard.lentTo() == null || changingLeader.contains(group.shard.id()) || !scales.isWorking(home)) {
+                continue;
+            }
+            if (!Leads.allowed(picture.catalog(), group, group.shard.preferred())) {
+                lead(group, home, "placement rules need it there");
+            } else if (mayChangeLeader(group)
+                    && Leads.allowed(picture.catalog(), group, home)
+                    && withLeader(group, home, scales.machineOf(home)::strain) <= limit(Tolerance.NARROW)) {
+                lead(group, home, home + " has room for it again");
+            }
+        }
+    }
+
+    private void relieveMachines() {
+        Set<Machine> open = new LinkedHashSet<>(scales.machines());
+        while (hasRoom()) {
+            Machine busiest = open.stream()
+                    .max(Comparator.comparingDouble(Machine::strain))
+                    .orElse(null);
+            if (busiest == null || busiest.strain() <= limit(tolerance)) {
+                return;
+            }
+            if (!relieve(busiest)) {
+                open.remove(busiest);
+            }
+        }
+    }
+
+    private boolean relieve(Machine machine) {
+        String reason = String.format(
+                Locale.ROOT,
+                "machine %s is at %.0f%% of its %.2f cores, and the mean is %.0f%%",
+                machine.name,
+                100 * machine.strain(),
+                machine.capacity,
+                100 * mean);
+        Option best = null;
+        double mostRelief = 0;
+        for (Group group : machine.groups) {
+            for (Piece piece : movable(group)) {
+                Option option = bestMove(piece, machine);
+                if (option != null) {
+                    mostRelief = Math.max(mostRelief, option.relief());
+                    best = best == null || option.worth() > best.worth() ? option : best;
+                }
+            }
+        }
+        if (lendLead(machine, mostRelief, reason)) {
+            return true;
+        }
+        if (best != null) {
+            move(best.piece(), best.to(), reason);
+        }
+        return best != null;
+    }
+
+    /** Changes a leader, unless moving one part would give more relief. */
+    private boolean lendLead(Machine machine, double toBeat, String reason) {
+        Group chosen = null;
+        String successor = "";
+        double most = Math.max(toBeat, tolerance.leastRelief() * machine.cores);
+        for (Group group : machine.groups) {
+            if (!group.head.equals(machine) || !mayChangeLeader(group)) {
+                continue;
+            }
+            for (String server : group.shard.copies()) {
+                if (server.equals(group.leader) || !Leads.allowed(picture.catalog(), group, server)) {
+                    continue;
+                }
+                double relief = (scales.stress() - withLeader(group, server, scales::stress)) / machine.price();
+                double strain = withLeader(group, server, scales.machineOf(server)::strain);
+                if (relief > Math.max(most, TOLL * group.leading)
+                        && strain <= Math.min(LEAD_MARGIN * machine.strain(), limit(Tolerance.WIDE))) {
+                    chosen = group;
+                    successor = server;
+                    most = relief;
+                }
+            }
+        }
+        if (chosen != null) {
+            lead(chosen, successor, reason);
+        }
+        return chosen != null;
+    }
+
+    private @Nullable Option bestMove(Piece piece, Machine machine) {
+        double share = piece.group.head.equals(machine) ? piece.leading : piece.following;
+        double least = Math.max(tolerance.leastRelief() * machine.cores, TOLL * share);
+        double strain = machine.strain();
+        Option best = null;
+        for (Group to : targets(piece)) {
+            double relief = (scales.stress() - withMove(piece, to, scales::stress)) / machine.price();
+            String clients = piece.demand.clientSite();
+            if (clients != null && !clients.equals(site(to))) {
+                relief *= AWAY_FROM_CLIENTS;
+            }
+            if (relief > (best == null ? least : best.relief()) && withMove(piece, to, machine::strain) < strain) {
+                best = new Option(piece, to, relief);
+            }
+        }
+        return best;
+    }
+
+    /** Moves that even out nothing, and so must leave every machine at ease. */
+    private void tidy() {
+        for (Group group : scales.groups()) {
+            for (Piece piece : movable(group)) {
+                if (!hasRoom() || !isFree(piece) || !Costs.talks(piece.uses())) {
+                    continue;
+                }
+                String clients = piece.demand.clientSite();
+                if (isHomeless(group.shard)) {
+                    moveToBest(piece, targets(piece), "the server of shard " + group.shard.id() + " has left");
+                } else if (clients != null && !clients.equals(site(group))) {
+                    List<Group> near = targets(piece).stream()
+                            .filter(to -> clients.equals(site(to)) && hasRoomFor(piece, to))
+                            .toList();
+                    moveToBest(piece, near, "its clients are at site " + clients);
+                }
+            }
+        }
+    }
+
+    private boolean hasRoomFor(Piece piece, Group to) {
+        double allowed = Math.max(limit(Tolerance.NARROW), piece.group.head.strain());
+        return withMove(piece, to, to.head::strain) <= allowed
+                && withMove(piece, to, scales::stress) - scales.stress()
+                        <= Tolerance.NARROW.leastRelief() * Math.pow(allowed, 4) + sharedFairly(piece, to);
+    }
+
+    /** The stress that the part would add to a machine that is just within the band. */
+    private double sharedFairly(Piece piece, Group to) {
+        return Math.pow(limit(Tolerance.NARROW), 3) * 4 * TOLL * piece.leading / to.head.capacity;
+    }
+
+    private void moveToBest(Piece piece, List<Group> targets, String reason) {
+        targets.stream()
+                .min(Comparator.comparingDouble(to -> withMove(piece, to, scales::stress)))
+                .ifPresent(to -> move(piece, to, reason));
+    }
+
+    private List<Piece> movable(Group group) {
+        return group.pieces.stream()
+                .filter(piece -> piece.leading > 0 && isFree(piece))
+                .sorted(Comparator.<Piece>comparingDouble(piece -> piece.leading)
+                        .reversed())
+                .limit(PIECES_PER_SHARD)
+                .toList();
+    }
+
+    private boolean isFree(Piece piece) {
+        return !takenConnectors.contains(piece.deployment.name())
+                && !Mobility.movable(piece.deployment).isEmpty()
+                && canMoveAt(piece.group);
+    }
+
+    /** The cheapest shards of each site, and those that already talk with the part's neighbours. */
+    private List<Group> targets(Piece piece) {
+        Set<Group> targets = new LinkedHashSet<>(cheapest());
+        // A hub with many neighbours has no one place beside them.
+        if (piece.neighbours.size() <= Shard.COPIES) {
+            piece.neighbours.forEach(neighbour -> neighbour
+                    .group
+                    .head
+                    .peers
+                    .keySet()
+                    .forEach(peer -> peer.groups.stream()
+                            .filter(group -> group.head.equals(peer) && isOpen(group))
+                            .limit(1)
+                            .forEach(targets::add)));
+        }
+        return targets.stream()
+                .filter(to -> Mobility.allows(picture.catalog(), piece.deployment.layout(), piece.place, to.shard)
+                        && (to.shard.lentTo() == null || !Leads.isTied(piece)))
+                .toList();
+    }
+
+    private List<Group> cheapest() {
+        if (cheapest == null) {
+            Map<List<Object>, Integer> taken = new HashMap<>();
+            cheapest = new ArrayList<>();
+            List<Group> open = scales.groups().stream()
+                    .filter(this::isOpen)
+                    .sorted(Comparator.comparingDouble(Planner::price))
+                    .toList();
+            for (Group group : open) {
+                if (taken.merge(List.of(group.shard.site(), group.shard.siteDurable()), 1, Integer::sum)
+                        <= TARGETS_PER_SITE) {
+                    cheapest.add(group);
+                }
+            }
+        }
+        return cheapest;
+    }
+
+    /** A follower does about a fifth of a leader's work. */
+    private static double price(Group group) {
+        return group.head.price()
+                + group.followers.stream().mapToDouble(Machine::price).sum() / 5;
+    }
+
+    private boolean isOpen(Group group) {
+        return canMoveAt(group)
+                && isHealthy(group)
+                && !isHomeless(group.shard)
+                && !picture.shunned().contains(group.shard.id());
+    }
+
+    private boolean canMoveAt(Group group) {
+        int shard = group.shard.id();
+        return !group.shard.moving()
+                && !changingLeader.contains(shard)
+                && picture.leaders().containsKey(shard)
+                && movesByShard.getOrDefault(shard, 0) < MOVES_PER_SHARD;
+    }
+
+    private boolean isHealthy(Group group) {
+        return group.leader.equals(group.shard.preferred())
+                && group.shard.copies().stream().allMatch(scales::isWorking);
+    }
+
+    /** Such a shard shares a machine with another, which makes the batches of both smaller. */
+    private boolean isHomeless(Shard shard) {
+        Enrolment home =
+                shard.home() == null ? null : picture.catalog().servers().get(shard.home());
+        return home == null || home.state() == Enrolment.State.DRAINING;
+    }
+
+    private boolean mayChangeLeader(Group group) {
+        return canMoveAt(group)
+                && isHealthy(group)
+                && !movesByShard.containsKey(group.shard.id())
+                && !picture.restingShards().contains(group.shard.id());
+    }
+
+    private String site(Group group) {
+        Server leader = picture.catalog().server(group.leader);
+        return Objects.requireNonNull(leader).site();
+    }
+
+    private double limit(Tolerance allowed) {
+        return Math.max(EASY, mean) * allowed.band();
+    }
+
+    private boolean hasRoom() {
+        return picture.underWay().size() + decisions.size() < CHANGES_AT_ONCE;
+    }
+
+    private double withMove(Piece piece, Group to, DoubleSupplier figure) {
+        Group from = piece.group;
+        scales.move(piece, to);
+        double result = figure.getAsDouble();
+        scales.move(piece, from);
+        return result;
+    }
+
+    private double withLeader(Group group, String server, DoubleSupplier figure) {
+        String leader = group.leader;
+        scales.lead(group, server);
+        double result = figure.getAsDouble();
+        scales.lead(group, leader);
+        return result;
+    }
+
+    private void move(Piece piece, Group to, String reason) {
+        Group from = piece.group;
+        decide(new Decision.Move(
+                piece.deployment.name(), from.shard.id(), to.shard.id(), from.leader, to.leader, reason));
+        scales.settle(piece, to);
+    }
+
+    private void lead(Group group, String server, String reason) {
+        decide(new Decision.Lead(group.shard.id(), group.leader, server, reason));
+        scales.lead(group, server);
+    }
+
+    private void decide(Decision decision) {
+        decisions.add(decision);
+        reserve(decision);
+        cheapest = null;
+    }
+
+    private void reserve(Decision decision) {
+        switch (decision) {
+            case Decision.Lead lead -> changingLeader.add(lead.shard());
+            case Decision.Move move -> {
+                takenConnectors.add(move.connector());
+                movesByShard.merge(move.shard(), 1, Integer::sum);
+                movesByShard.merge(move.toShard(), 1, Integer::sum);
+            }
+        }
+    }
+}

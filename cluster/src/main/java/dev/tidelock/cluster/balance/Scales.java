@@ -1,0 +1,276 @@
+package dev.tidelock.cluster.balance;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.balance.Picture.PartName;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Shard;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Weighs each machine's work, and keeps the weights right while changes are tried out. A machine's <i>strain</i> is its
+ * work over its capacity. The <i>stress</i> is the sum of all strains to the fourth power, so it is least when they are
+ * even, and the busiest machines count most.
+ */
+final class Scales {
+    static final class Machine {
+        final String name;
+        final double capacity;
+        final List<Group> groups = new ArrayList<>();
+        /** For each machine that it exchanges messages with, how many reasons it has to. */
+        final Map<Machine, Integer> peers = new LinkedHashMap<>();
+
+        double cores;
+        /** Whether it has a server that is there, and may be given work. */
+        boolean working;
+
+        Machine(String name, double capacity) {
+            this.name = name;
+            this.capacity = capacity;
+        }
+
+        double strain() {
+            return cores / capacity;
+        }
+
+        /** How much stress a further core of work would add. */
+        double price() {
+            return 4 * strain() * strain() * strain() / capacity;
+        }
+    }
+
+    /** A shard. */
+    static final class Group {
+        final Shard shard;
+        final List<Piece> pieces = new ArrayList<>();
+        String leader;
+        Machine head;
+        List<Machine> followers = List.of();
+        double leading;
+        double following;
+        double uses;
+
+        Group(Shard shard, String leader, Machine head) {
+            this.shard = shard;
+            this.leader = leader;
+            this.head = head;
+        }
+    }
+
+    /** A part. */
+    static final class Piece {
+        final Deployment deployment;
+        final Layout.PartPlace place;
+        final Demand demand;
+        final double leading;
+        final double following;
+        final List<Piece> neighbours = new ArrayList<>();
+        Group group;
+
+        Piece(Deployment deployment, Layout.PartPlace place, Demand demand, Group group) {
+            this.deployment = deployment;
+            this.place = place;
+            this.demand = demand;
+            this.group = group;
+            leading = Costs.leading(demand.traffic(), place.neighbours().size()) + demand.surplus();
+            following = Costs.following(demand.traffic());
+        }
+
+        double uses() {
+            return demand.traffic().uses();
+        }
+    }
+
+    private final Picture picture;
+    private final Map<String, Machine> machines = new LinkedHashMap<>();
+    private final Map<Integer, Group> groups = new LinkedHashMap<>();
+    private double stress;
+
+    Scales(Picture picture) {
+        this.picture = picture;
+        Catalog catalog = picture.catalog();
+        catalog.dataShards().forEach(this::addGroup);
+        catalog.deployments().stream()
+                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
+                .forEach(this::addPieces);
+        groups.values().forEach(group -> chargeGroup(group, 1));
+        picture.underWay().forEach(this::apply);
+    }
+
+    Collection<Machine> machines() {
+        return machines.values();
+    }
+
+    Collection<Group> groups() {
+        return groups.values();
+    }
+
+    double stress() {
+        return stress;
+    }
+
+    /** The strain that every working machine would have if the work could be shared evenly. */
+    double meanStrain() {
+        double capacity = machines().stream()
+                .filter(machine -> machine.working)
+                .mapToDouble(machine -> machine.capacity)
+                .sum();
+        return machines().stream().mapToDouble(machine -> machine.cores).sum() / Math.max(capacity, Double.MIN_NORMAL);
+    }
+
+    Machine machineOf(String id) {
+        Server server = picture.catalog().server(id);
+        return machines.computeIfAbsent(
+                server == null ? id : server.machine(),
+                name -> new Machine(name, picture.capacities().getOrDefault(name, 1.0)));
+    }
+
+    boolean isWorking(String server) {
+        Enrolment enrolment = picture.catalog().servers().get(server);
+        return enrolment != null
+                && enrolment.state() == Enrolment.State.ACTIVE
+                && picture.present().contains(server);
+    }
+
+    void move(Piece piece, Group to) {
+        chargeLinks(piece, -1);
+        resize(piece.group, piece, -1);
+        piece.group = to;
+        resize(to, piece, 1);
+        chargeLinks(piece, 1);
+    }
+
+    void lead(Group group, String leader) {
+        chargeGroup(group, -1);
+        group.pieces.forEach(piece -> chargeLinks(piece, -1));
+        seat(group, leader);
+        group.pieces.forEach(piece -> chargeLinks(piece, 1));
+        chargeGroup(group, 1);
+    }
+
+    /** As {@link #move}, and for good. */
+    void settle(Piece piece, Group to) {
+        piece.group.pieces.remove(piece);
+        to.pieces.add(piece);
+        move(piece, to);
+    }
+
+    private void apply(Decision decision) {
+        Group group = Objects.requireNonNull(groups.get(decision.shard()));
+        switch (decision) {
+            case Decision.Lead lead -> {
+                if (group.shard.intended().contains(lead.to())) {
+                    lead(group, lead.to());
+                }
+            }
+            case Decision.Move move ->
+                group.pieces.stream()
+                        .filter(piece -> piece.deployment.name().equals(move.connector()))
+                        .findAny()
+                        .ifPresent(piece -> settle(piece, Objects.requireNonNull(groups.get(move.toShard()))));
+        }
+    }
+
+    private void addGroup(Shard shard) {
+        String known = picture.leaders().get(shard.id());
+        String leader = known != null && shard.intended().contains(known) ? known : shard.preferred();
+        Group group = new Group(shard, leader, machineOf(leader));
+        seat(group, leader);
+        groups.put(shard.id(), group);
+        for (String server : shard.intended()) {
+            Machine machine = machineOf(server);
+            machine.groups.add(group);
+            machine.working |= isWorking(server);
+        }
+    }
+
+    private void seat(Group group, String leader) {
+        group.leader = leader;
+        group.head = machineOf(leader);
+        group.followers = group.shard.intended().stream()
+                .filter(server -> !server.equals(leader))
+                .map(this::machineOf)
+                .toList();
+    }
+
+    private void addPieces(Deployment deployment) {
+        Layout layout = deployment.layout();
+        Map<Integer, Piece> byShard = new HashMap<>();
+        for (Layout.PartPlace place : layout.parts()) {
+            Group group = groups.get(place.shard());
+            if (group != null) {
+                Demand demand = picture.demands().getOrDefault(new PartName(layout.id(), place.origin()), Demand.NONE);
+                Piece piece = new Piece(deployment, place, demand, group);
+                byShard.put(place.shard(), piece);
+                group.pieces.add(piece);
+                add(group, piece, 1);
+            }
+        }
+        byShard.forEach((shard, piece) -> piece.place.neighbours().forEach(other -> {
+            Piece neighbour = byShard.get(other);
+            if (neighbour != null && shard < other && Costs.talks(Math.min(piece.uses(), neighbour.uses()))) {
+                piece.neighbours.add(neighbour);
+                neighbour.neighbours.add(piece);
+                link(piece.group.head, neighbour.group.head, 1);
+            }
+        }));
+    }
+
+    private void resize(Group group, Piece piece, int sign) {
+        chargeGroup(group, -1);
+        add(group, piece, sign);
+        chargeGroup(group, 1);
+    }
+
+    private static void add(Group group, Piece piece, int sign) {
+        group.leading += sign * piece.leading;
+        group.following += sign * piece.following;
+        group.uses += sign * piece.uses();
+    }
+
+    private void chargeGroup(Group group, int sign) {
+        charge(group.head, sign * (group.leading + Costs.leadingRecords(group.uses)));
+        for (Machine follower : group.followers) {
+            charge(follower, sign * (group.following + Costs.followingRecords(group.uses)));
+            if (Costs.talks(group.uses)) {
+                link(group.head, follower, sign);
+            }
+        }
+    }
+
+    private void chargeLinks(Piece piece, int sign) {
+        piece.neighbours.forEach(neighbour -> link(piece.group.head, neighbour.group.head, sign));
+    }
+
+    private void link(Machine one, Machine other, int sign) {
+        if (!one.equals(other)) {
+            countPeer(one, other, sign);
+            countPeer(other, one, sign);
+        }
+    }
+
+    private void countPeer(Machine machine, Machine peer, int sign) {
+        int before = machine.peers.size();
+        machine.peers.merge(peer, sign, (reasons, change) -> reasons + change == 0 ? null : reasons + change);
+        charge(machine, (machine.peers.size() - before) * Costs.PEER);
+    }
+
+    private void charge(Machine machine, double cores) {
+        stress -= fourth(machine.strain());
+        machine.cores += cores;
+        stress += fourth(machine.strain());
+    }
+
+    private static double fourth(double strain) {
+        return strain * strain * strain * strain;
+    }
+}

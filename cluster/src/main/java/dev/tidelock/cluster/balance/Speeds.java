@@ -1,0 +1,63 @@
+package dev.tidelock.cluster.balance;
+
+import com.google.common.math.Quantiles;
+import dev.tidelock.cluster.load.Usage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tells which machines get less processor time than the others, from what their servers are denied. */
+final class Speeds {
+    /** Machines that are this close to the usual one count as its equal. */
+    private static final double NOTABLY_SLOW = 0.75;
+
+    private static final double SLOWEST = 0.2;
+    private static final double SMOOTHING_SECONDS = 4;
+
+    /** A slow machine shows it less once it has less work, so it earns its good name back only over this time. */
+    private static final double FORGIVING_SECONDS = 300;
+
+    /** The waits of a nearly idle server say little, so they are taken as a share of this many cores more. */
+    private static final double IDLE_CORES = 0.05;
+
+    /** For each core that a server uses, its machine spends about one more on the network. */
+    private static final double NETWORK_FACTOR = 2;
+
+    private final Map<String, Double> smoothed = new HashMap<>();
+    private final Map<String, Double> speeds = new HashMap<>();
+
+    /** Takes in the usage of each machine's servers, {@code seconds} after the last. */
+    void note(Map<String, List<Usage>> machines, double seconds) {
+        if (machines.isEmpty()) {
+            return;
+        }
+        Map<String, Double> granted = new HashMap<>();
+        machines.forEach((machine, servers) -> granted.put(machine, granted(servers)));
+        double usual = Math.max(SLOWEST, Quantiles.median().compute(granted.values()));
+        // Limited, so that one long pause cannot make a machine slow.
+        double weight = Math.min(seconds / SMOOTHING_SECONDS, 1 - NOTABLY_SLOW);
+        granted.forEach((machine, share) -> {
+            double before = smoothed.getOrDefault(machine, 1.0);
+            double now = before + weight * (Math.clamp(share / usual, SLOWEST, 1) - before);
+            smoothed.put(machine, now);
+            double forgiven = Math.min(1, of(machine) + seconds / FORGIVING_SECONDS);
+            speeds.put(machine, now < NOTABLY_SLOW ? Math.min(now, forgiven) : forgiven);
+        });
+    }
+
+    double of(String machine) {
+        return speeds.getOrDefault(machine, 1.0);
+    }
+
+    /** The share of the time that its servers asked for which the machine gave them. */
+    private static double granted(List<Usage> servers) {
+        double cpu = servers.stream().mapToDouble(Usage::cpu).sum();
+        double waiting = servers.stream().mapToDouble(Usage::waiting).sum();
+        double stalled = servers.stream().mapToDouble(Usage::stalled).max().orElse(0);
+        Usage any = servers.getFirst();
+        // A busy machine makes its own servers wait. That would follow the work to any other machine.
+        double ownShare = Math.min(1, NETWORK_FACTOR * cpu / any.machineCores());
+        double crowdedOut = Math.max(0, waiting / (cpu + waiting + IDLE_CORES) - ownShare * ownShare / 2);
+        return Math.min((1 - crowdedOut) * (1 - any.stolen()), 1 - stalled);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.tidelock.cluster.load;
+
+import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.load.ServerLoad.PartLoad;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Copies;
+import dev.tidelock.cluster.shard.Tally;
+import dev.tidelock.engine.PartReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** Measures this server's load. It does so only when asked, and steps never wait for it. */
+public final class Meter {
+    /** A busy engine's last reading is used, rather than wait longer for a new one. */
+    private static final Duration ENGINE_PATIENCE = Duration.ofMillis(300);
+
+    /** A server that runs less than this is not watched for stalls. */
+    private static final double BUSY_CORES = 0.05;
+
+    /** The request says over how many milliseconds rates should be taken. */
+    private static final Method<Long, ServerLoad> LOAD = new Method<>("load", Long.class, ServerLoad.class);
+
+    /** A shard's parts by deployment. */
+    private record Counts(Map<Long, PartCounts> parts) {}
+
+    private record Led(Leadership term, Recent<Counts> counts) {}
+
+    private final Copies copies;
+    private final CatalogView view;
+    private final Tally tally;
+    private final Processor processor = new Processor();
+    private final Recent<Processor.Totals> usage = new Recent<>();
+    private final Map<Integer, Led> led = new ConcurrentHashMap<>();
+
+    public Meter(Copies copies, CatalogView view, Tally tally) {
+        this.copies = copies;
+        this.view = view;
+        this.tally = tally;
+    }
+
+    public void serve(Calls calls) {
+        calls.serve(LOAD, millis -> measure(Duration.ofMillis(millis)));
+    }
+
+    /** Asks every server that holds a copy of a data shard, and leaves out those that do not answer promptly. */
+    public static Map<String, ServerLoad> survey(Calls calls, Catalog catalog, Duration span) {
+        Set<String> holders = catalog.dataShards().stream()
+                .flatMap(shard -> shard.holders().stream())
+                .collect(Collectors.toSet());
+        Duration timeout = Duration.ofMillis(1200L + holders.size());
+        return calls.answers(holders, server -> calls.call(server, LOAD, span.toMillis(), timeout));
+    }
+
+    private ServerLoad measure(Duration span) {
+        Recent.At<Processor.Totals> now = read();
+        Recent.At<Processor.Totals> before = usage.before(now, span, _ -> true);
+        if (before == null) {
+            before = now;
+            Waiting.sleep(Recent.SHORTEST_SPAN.plusMillis(100));
+            now = read();
+        }
+        Usage used = now.totals().since(before.totals(), now.secondsSince(before));
+        if (used.cpu() > BUSY_CORES) {
+            processor.watchForStalls();
+        }
+        List<PartLoad> parts = new ArrayList<>();
+        led.forEach((shard, lead) -> addParts(parts, shard, lead.counts(), span));
+        return new ServerLoad(used, Set.copyOf(led.keySet()), parts);
+    }
+
+    private Recent.At<Processor.Totals> read() {
+        Set<Integer> shards = copies.led();
+        led.keySet().retainAll(shards);
+        CompletableFuture<?>[] asked = shards.stream().map(this::count).toArray(CompletableFuture<?>[]::new);
+        Waiting.done(CompletableFuture.allOf(asked), ENGINE_PATIENCE);
+        Processor.Totals totals = processor.read(tally.turnNanos());
+        return usage.add(System.nanoTime(), totals);
+    }
+
+    private CompletableFuture<Void> count(int shard) {
+        Leadership term = copies.host(shard);
+        if (term == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Led lead = led.compute(
+                shard,
+                (_, known) -> known != null && known.term().equals(term) ? known : new Led(term, new Recent<>()));
+        CompletableFuture<Recent.At<List<PartReport>>> reports = new CompletableFuture<>();
+        term.submit(
+                0,
+                engine -> reports.complete(
+                        new Recent.At<>(System.nanoTime(), engine.admin().report())));
+        return reports.thenAcceptAsync(
+                at -> lead.counts().add(at.nanos(), counts(at.totals())), Thread::startVirtualThread);
+    }
+
+    private Counts counts(List<PartReport> reports) {
+        Map<Long, PartCounts> parts = new HashMap<>();
+        for (PartReport part : reports) {
+            Deployment deployment = view.get().deployed(part.connector());
+            if (deployment != null && deployment.layout().id() == part.deployment()) {
+                Set<String> tokenBuffers = deployment.layout().buffers().stream()
+                        .filter(Layout.BufferPlace::tokensOnly)
+                        .map(Layout.BufferPlace::name)
+                        .collect(Collectors.toSet());
+                parts.put(part.deployment(), PartCounts.of(part, tokenBuffers));
+            }
+        }
+        return new Counts(parts);
+    }
+
+    private static void addParts(List<PartLoad> all, int shard, Recent<Counts> recent, Duration span) {
+        Recent.At<Counts> now = recent.latest(System.nanoTime());
+        if (now == null) {
+            return;
+        }
+        now.totals().parts().forEach((deployment, part) -> {
+            Recent.At<Counts> before = recent.before(
+                    now, span, counts -> part.follows(counts.parts().get(deployment)));
+            Traffic traffic = before == null
+                    ? null
+                    : part.since(
+                            Objects.requireNonNull(before.totals().parts().get(deployment)), now.secondsSince(before));
+            all.add(new PartLoad(
+                    part.connector(), deployment, shard, traffic, part.items(), part.bytes(), part.fill()));
+        });
+    }
+}

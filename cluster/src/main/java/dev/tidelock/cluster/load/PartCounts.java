@@ -1,0 +1,79 @@
+package dev.tidelock.cluster.load;
+
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.PartReport.EndReport;
+import dev.tidelock.model.End;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A part's running totals, and what its buffers hold. */
+record PartCounts(String connector, long steps, List<Flow> flows, long items, long bytes, double fill) {
+    /** A busy client gathers its operations into about this many requests a second. */
+    private static final double REQUESTS_PER_CLIENT = 70;
+
+    /** What has passed one end. */
+    record Flow(End.Kind kind, long uses, long bytes, int clients) {}
+
+    static PartCounts of(PartReport part, Set<String> tokenBuffers) {
+        List<EndReport> buffers = part.ends().stream()
+                .filter(end -> end.kind() == End.Kind.POP && !tokenBuffers.contains(end.name()))
+                .toList();
+        return new PartCounts(
+                part.connector(),
+                part.steps(),
+                part.ends().stream()
+                        .map(end -> new Flow(
+                                end.kind(),
+                                end.flowed(),
+                                end.flowedBytes(),
+                                end.clients().size()))
+                        .toList(),
+                buffers.stream().mapToLong(EndReport::waiting).sum(),
+                buffers.stream().mapToLong(EndReport::heldBytes).sum(),
+                buffers.stream()
+                        .mapToDouble(end -> Math.min(1, (double) end.waiting() / Math.max(1, end.capacity())))
+                        .max()
+                        .orElse(0));
+    }
+
+    /** Totals start afresh in each term, and when a part comes back to a shard. */
+    boolean follows(@Nullable PartCounts earlier) {
+        return earlier != null
+                && earlier.steps <= steps
+                && earlier.flows.size() == flows.size()
+                && IntStream.range(0, flows.size())
+                        .allMatch(end ->
+                                earlier.flows.get(end).uses() <= flows.get(end).uses());
+    }
+
+    Traffic since(PartCounts earlier, double seconds) {
+        double puts = 0;
+        double takes = 0;
+        double uses = 0;
+        double messages = 0;
+        double clientBytes = 0;
+        double putBytes = 0;
+        double mostBytes = 0;
+        for (int end = 0; end < flows.size(); end++) {
+            Flow flow = flows.get(end);
+            double used = (flow.uses() - earlier.flows.get(end).uses()) / seconds;
+            double passed = Math.max(0, flow.bytes() - earlier.flows.get(end).bytes()) / seconds;
+            uses += used;
+            mostBytes = Math.max(mostBytes, passed);
+            if (flow.kind().port()) {
+                messages += Math.min(used, REQUESTS_PER_CLIENT * Math.max(1, flow.clients()));
+                clientBytes += passed;
+            }
+            if (flow.kind() == End.Kind.PUT) {
+                puts += used;
+                putBytes += passed;
+            } else if (flow.kind() == End.Kind.TAKE) {
+                takes += used;
+            }
+        }
+        double stepped = (steps - earlier.steps) / seconds;
+        return new Traffic(puts, takes, stepped, uses, messages, clientBytes, Math.max(putBytes, mostBytes));
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tidelock.cluster.load;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.sun.management.OperatingSystemMXBean;
+import dev.tidelock.cluster.rpc.Deadline;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/** Reads how much processor time this process gets, and how much it is denied. */
+final class Processor {
+    /** The launcher sets it, because it tells each server of a shared machine that it has only its share. */
+    private static final int MACHINE_CORES =
+            Integer.getInteger("tidelock.machine.cores", Runtime.getRuntime().availableProcessors());
+
+    private static final Path THREADS = Path.of("/proc/self/task");
+    private static final Path MACHINE = Path.of("/proc/stat");
+    private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+
+    /** Columns of the machine's ticks: user, nice, system, interrupts and soft interrupts; and steal. */
+    private static final List<Integer> BUSY_COLUMNS = List.of(1, 2, 3, 6, 7);
+
+    private static final int STEAL_COLUMN = 8;
+
+    /** A nearly idle machine's steal says little, so it is taken as a share of this many ticks a second more. */
+    private static final double IDLE_TICKS = 10;
+
+    private static final long NAP_NANOS = Duration.ofMillis(25).toNanos();
+    private static final long STALL_NANOS = Duration.ofMillis(10).toNanos();
+    private static final Duration WATCH_FOR = Duration.ofSeconds(5);
+
+    /** Running totals. */
+    record Totals(
+            long cpuNanos, long engineNanos, long waitingNanos, long busyTicks, long stealTicks, long stallNanos) {
+        Usage since(Totals before, double seconds) {
+            double nanos = seconds * 1e9;
+            double steal = stealTicks - before.stealTicks;
+            return new Usage(
+                    MACHINE_CORES,
+                    (cpuNanos - before.cpuNanos) / nanos,
+                    (engineNanos - before.engineNanos) / nanos,
+                    (waitingNanos - before.waitingNanos) / nanos,
+                    steal / (steal + busyTicks - before.busyTicks + IDLE_TICKS * seconds),
+                    Math.min(1, (stallNanos - before.stallNanos) / nanos));
+        }
+    }
+
+    private final AtomicLong stallNanos = new AtomicLong();
+
+    // Guarded by this.
+    private Map<Path, Long> waitsByThread = Map.of();
+    private long waitingNanos;
+    private Deadline watchUntil = Deadline.after(Duration.ZERO);
+    private boolean watching;
+
+    synchronized Totals read(long engineNanos) {
+        addWaits();
+        List<String> ticks = words(MACHINE);
+        return new Totals(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
+                engineNanos,
+                waitingNanos,
+                BUSY_COLUMNS.stream().mapToLong(column -> number(ticks, column)).sum(),
+                number(ticks, STEAL_COLUMN),
+                stallNanos.get());
+    }
+
+    /** Looks out for stalls for the next few seconds. That takes wake-ups, which an idle server is spared. */
+    synchronized void watchForStalls() {
+        watchUntil = Deadline.after(WATCH_FOR);
+        if (!watching) {
+            watching = true;
+            Thread.ofPlatform().name("stall-watch").daemon().start(this::watch);
+        }
+    }
+
+    private void watch() {
+        while (stillWatching()) {
+            long dueNanos = System.nanoTime() + NAP_NANOS;
+            LockSupport.parkNanos(NAP_NANOS);
+            long lateNanos = System.nanoTime() - dueNanos;
+            if (lateNanos > STALL_NANOS) {
+                // On average, the stall began halfway through the nap.
+                stallNanos.addAndGet(lateNanos + NAP_NANOS / 2);
+            }
+        }
+    }
+
+    private synchronized boolean stillWatching() {
+        watching = !watchUntil.passed();
+        return watching;
+    }
+
+    /** Linux counts for each thread, and forgets those that end. */
+    private void addWaits() {
+        Map<Path, Long> waits = new HashMap<>();
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
+            threads.forEach(thread -> waits.put(thread, number(words(thread.resolve("schedstat")), 1)));
+        } catch (IOException notLinux) {
+            return;
+        }
+        waits.forEach((thread, nanos) -> waitingNanos += Math.max(0, nanos - waitsByThread.getOrDefault(thread, 0L)));
+        waitsByThread = waits;
+    }
+
+    /** Of a file's first line; none if it cannot be read. */
+    private static List<String> words(Path file) {
+        try (BufferedReader lines = Files.newBufferedReader(file)) {
+            return WORDS.splitToList(Objects.requireNonNullElse(lines.readLine(), ""));
+        } catch (IOException e) {
+            return List.of();
+        }
+    }
+
+    private static long number(List<String> words, int index) {
+        return index < words.size() ? Long.parseLong(words.get(index)) : 0;
+    }
+}

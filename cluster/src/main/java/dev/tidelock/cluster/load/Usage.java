@@ -1,0 +1,13 @@
+package dev.tidelock.cluster.load;
+
+/**
+ * How a server's process has fared lately. Times are in cores, or seconds a second. What the system does not tell is 0.
+ *
+ * @param machineCores how many cores its machine has
+ * @param cpu the time that it ran
+ * @param engines the time that its engines spent in turns, running or not
+ * @param waiting the time that its threads were ready, and waited for a core
+ * @param stolen the time that a hypervisor kept from the machine, as a share of what the machine asked for
+ * @param stalled the share of the time in which the whole process stood still
+ */
+public record Usage(int machineCores, double cpu, double engines, double waiting, double stolen, double stalled) {}
