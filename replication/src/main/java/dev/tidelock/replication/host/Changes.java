@@ -78,8 +78,10 @@ final class Changes {
     void regroup(Members members, CompletableFuture<Void> result) {
         Leader leader = begin(result);
         if (leader != null) {
-            run.post(() -> leader.seekMembers(members));
-            review = () -> awaitMembers(leader, members);
+            run.post(() -> {
+                leader.seekMembers(members);
+                review = () -> awaitMembers(leader, members);
+            });
         }
     }
 

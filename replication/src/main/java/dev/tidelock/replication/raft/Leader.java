@@ -47,6 +47,7 @@ public final class Leader {
     private long heartbeatNanos;
     private boolean warned;
     private @Nullable Members wanted;
+    private long wantedAfterIndex;
     private @Nullable String successor;
     private long handoverEndsNanos;
     private boolean ended;
@@ -104,12 +105,16 @@ public final class Leader {
             return;
         }
         wanted = members;
+        wantedAfterIndex = log.last().index();
         trackFollowers();
         advance();
     }
 
+    /** It takes a new commit even if nothing has changed, since a successor may have been elected and changed them. */
     public boolean hasSettledOn(Members members) {
-        return log.areMembersCommitted() && log.members().equals(members);
+        return log.commitIndex() > wantedAfterIndex
+                && log.areMembersCommitted()
+                && log.members().equals(members);
     }
 
     /** When the follower last replied; or when it was first sent to, if it has not. */
@@ -252,6 +257,8 @@ public final class Leader {
             furthestAhead(members.current()).ifPresent(this::handOver);
         } else if (members.isJoint()) {
             appendMembers(Members.of(members.current()));
+        } else if (members.equals(next) && log.last().index() == wantedAfterIndex) {
+            appendMembers(members);
         } else if (next != null
                 && !next.equals(members)
                 && next.current().stream().allMatch(id -> members.current().contains(id) || isCloseBehind(id))) {
