@@ -36,10 +36,14 @@ final class RaftLog {
     private long savedIndex;
     private long unsavedBytes;
 
-    /** An operator's list of survivors, which holds until a leader after {@link #forcedInTerm} logs one. */
+    /**
+     * An operator's list of survivors, which holds until a leader after {@link #forcedInTerm} logs it. A survivor that the
+     * operator has yet to reach may lead first, and log the old members.
+     */
     private @Nullable Members forced;
 
     private long forcedInTerm;
+    private long forcedUntilIndex = Long.MAX_VALUE;
 
     /** {@code expected} are the members of an empty log. */
     RaftLog(Host host, Writes writes, Stored stored, Members expected) {
@@ -104,8 +108,9 @@ final class RaftLog {
 
     /** The latest in the log, committed or not. */
     Members members() {
-        Map.Entry<Long, Members> latest = members.lastEntry();
-        return forced != null && termOfMembers(latest.getKey()) <= forcedInTerm ? forced : latest.getValue();
+        return forced != null && last.index() < forcedUntilIndex
+                ? forced
+                : members.lastEntry().getValue();
     }
 
     boolean areMembersCommitted() {
@@ -159,7 +164,11 @@ final class RaftLog {
                 terms.put(entry.index(), entry.term());
             }
             if (entry.membership()) {
-                members.put(entry.index(), Members.ofPayload(entry.payload()));
+                Members listed = Members.ofPayload(entry.payload());
+                members.put(entry.index(), listed);
+                if (entry.term() > forcedInTerm && listed.equals(forced)) {
+                    forcedUntilIndex = Math.min(forcedUntilIndex, entry.index());
+                }
             }
             tail.add(entry);
             last = positionOf(entry);
@@ -217,6 +226,7 @@ final class RaftLog {
             members.clear();
             terms.put(saved.index(), saved.position().term());
             members.put(saved.index(), saved.members());
+            forcedUntilIndex = saved.position().term() > forcedInTerm ? saved.index() : Long.MAX_VALUE;
             last = saved.position();
             baseIndex = saved.index();
             savedIndex = saved.index();
@@ -235,10 +245,6 @@ final class RaftLog {
         writes.issue(new Write.Release(baseIndex + 1));
     }
 
-    private long termOfMembers(long index) {
-        return positionAt(Math.max(index, baseIndex)).term();
-    }
-
     private boolean holds(Position position) {
         return position.index() >= baseIndex
                 && position.index() <= last.index()
@@ -250,6 +256,7 @@ final class RaftLog {
         tail.dropFrom(index);
         terms.tailMap(index).clear();
         members.tailMap(index).clear();
+        forcedUntilIndex = forcedUntilIndex < index ? forcedUntilIndex : Long.MAX_VALUE;
         last = positionAt(index - 1);
         savedIndex = Math.min(savedIndex, index - 1);
     }
