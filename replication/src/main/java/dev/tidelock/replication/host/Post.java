@@ -44,7 +44,8 @@ final class Post {
     /** Answers a message that no Raft is there to hear. */
     void decline(String from, Message message, String reason) {
         if (message.awaitsReply()) {
-            send(from, new Message.Absent(reason));
+            long nonce = message instanceof Message.Question question ? question.nonce() : 0;
+            send(from, new Message.Absent(nonce, reason));
         }
     }
 }

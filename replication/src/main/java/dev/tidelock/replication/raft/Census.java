@@ -3,8 +3,10 @@ package dev.tidelock.replication.raft;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -19,6 +21,7 @@ final class Census {
     private final List<String> expected;
     private final boolean forced;
     private final Map<String, Answer> answers = new HashMap<>();
+    private final Set<String> absent = new HashSet<>();
 
     /**
      * @param expected the members that the copy was started with
@@ -35,6 +38,11 @@ final class Census {
         answers.put(serverId, answer);
     }
 
+    /** The server has said, during this pass, that it runs no copy. */
+    void recordAbsence(String serverId) {
+        absent.add(serverId);
+    }
+
     SortedSet<String> toAsk() {
         var servers = new TreeSet<>(expected);
         if (!forced) {
@@ -42,10 +50,6 @@ final class Census {
         }
         servers.remove(self);
         return servers;
-    }
-
-    boolean isOver() {
-        return missing().isEmpty() && !isStranded();
     }
 
     /**
@@ -83,7 +87,8 @@ final class Census {
 
     /**
      * Everyone who may hold a vote that this copy has forgotten. A server that has left can still win an election
-     * until half of the members have logged its leaving, so until then it is asked too.
+     * until half of the members have logged its leaving, so until then it is asked too. It may say that it runs no copy:
+     * then its campaigns are over, and whatever it won or committed is known to a majority of the members.
      */
     private SortedSet<String> possibleCandidates() {
         Answer newest = newest();
@@ -94,7 +99,9 @@ final class Census {
                 .count();
         var servers = new TreeSet<>(newest.members().all());
         if (2 * holders < current.size()) {
-            servers.addAll(newest.change().before().all());
+            newest.change().before().all().stream()
+                    .filter(server -> !absent.contains(server))
+                    .forEach(servers::add);
         }
         return servers;
     }

@@ -47,7 +47,7 @@ public record Envelope(String groupId, Message message) {
             case Ballot m -> out.kind('b').numbers(m.term(), m.nonce()).flag(m.granted());
             case Question m -> out.kind('q').numbers(m.nonce());
             case Reply m -> out.kind('y').numbers(m.nonce()).answer(m.answer());
-            case Absent m -> out.kind('x').text(m.reason());
+            case Absent m -> out.kind('x').numbers(m.nonce()).text(m.reason());
             case Fetch m -> out.kind('f').numbers(m.transfer(), m.offset());
             case Piece m ->
                 out.kind('p')
@@ -76,7 +76,7 @@ public record Envelope(String groupId, Message message) {
             case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean());
             case 'q' -> new Question(in.readLong());
             case 'y' -> new Reply(in.readLong(), reader.answer());
-            case 'x' -> new Absent(in.readUTF());
+            case 'x' -> new Absent(in.readLong(), in.readUTF());
             case 'f' -> new Fetch(in.readLong(), in.readLong());
             case 'p' -> new Piece(in.readLong(), in.readLong(), in.readLong(), reader.bytes(), reader.bytes());
             default -> throw new IllegalArgumentException("a message for " + groupId + " is of no known kind");

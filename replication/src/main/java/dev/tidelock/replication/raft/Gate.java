@@ -97,6 +97,10 @@ final class Gate {
 
     void hear(String from, Message.Absent absent) {
         whySilent.put(from, absent.reason());
+        if (pass != null && absent.nonce() == nonce) {
+            pass.recordAbsence(from);
+            review(pass);
+        }
     }
 
     private void review(Census census) {

@@ -40,8 +40,13 @@ public sealed interface Message {
 
     record Reply(long nonce, Answer answer) implements Message {}
 
-    /** The sender has no copy that takes part. The reason is for people. */
-    record Absent(String reason) implements Message {}
+    /**
+     * The sender has no copy that takes part.
+     *
+     * @param nonce of the question that it declines, or 0
+     * @param reason for people
+     */
+    record Absent(long nonce, String reason) implements Message {}
 
     /** Part of fetching a snapshot, which is the business of the copies' hosts. */
     sealed interface Transfer extends Message {}

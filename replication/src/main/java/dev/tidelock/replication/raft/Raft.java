@@ -211,7 +211,7 @@ public final class Raft {
             case InTerm inTerm when gate.isOpen() -> receiveInTerm(from, inTerm);
             case InTerm _ -> {
                 if (message.awaitsReply()) {
-                    host.send(from, new Absent("its copy is not taking part yet"));
+                    host.send(from, new Absent(0, "its copy is not taking part yet"));
                 }
             }
             case Message.Transfer _ -> throw new IllegalArgumentException("a transfer is the host's business");

@@ -18,6 +18,7 @@ import java.util.List;
  * </ul>
  */
 public interface Disk {
+    @SuppressWarnings("ClassInitializationDeadlock") // Nothing else names LocalDisk.
     Disk LOCAL = new LocalDisk();
 
     /** What a path names. */

@@ -1,4 +1,4 @@
-package dev.tidelock.replication.jraft;
+package dev.tidelock.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +62,16 @@ class CensusTest {
         assertThat(census.missing()).containsExactly("c");
         census.record("b", afterReplacingC());
         assertThat(census.missing()).isEmpty();
+    }
+
+    @Test
+    void onlyAServerThatHasLeftMaySayThatItRunsNoCopy() {
+        var census = new Census("d", empty("abd"), ids("abd"), false);
+        census.record("a", afterReplacingC());
+        census.recordAbsence("b");
+        assertThat(census.missing()).containsExactly("b", "c");
+        census.recordAbsence("c");
+        assertThat(census.missing()).containsExactly("b");
     }
 
     @Test
