@@ -24,5 +24,17 @@
       <groupId>dev.tidelock</groupId>
       <artifactId>tidelock-verify</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-replication</artifactId>
+    </dependency>
+    <!-- For its disk in memory. -->
+    <dependency>
+      <groupId>dev.tidelock</groupId>
+      <artifactId>tidelock-replication</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,8 +4,8 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Simulated time, and everything that is due to happen. */
-final class Clock {
-    static final long MILLISECOND = 1_000_000;
+public final class Clock {
+    public static final long MILLISECOND = 1_000_000;
 
     private record Event(long nanos, long order, Runnable work) {}
 
@@ -14,19 +14,19 @@ final class Clock {
     private long nanos;
     private long order;
 
-    long nanos() {
+    public long nanos() {
         return nanos;
     }
 
-    void at(long dueNanos, Runnable work) {
+    public void at(long dueNanos, Runnable work) {
         events.add(new Event(Math.max(nanos, dueNanos), order++, work));
     }
 
-    void after(long delayNanos, Runnable work) {
+    public void after(long delayNanos, Runnable work) {
         at(nanos + delayNanos, work);
     }
 
-    void runFor(long durationNanos) {
+    public void runFor(long durationNanos) {
         long endNanos = nanos + durationNanos;
         while (!events.isEmpty() && events.peek().nanos() <= endNanos) {
             Event event = events.remove();

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -19,27 +20,36 @@ public final class Seeds {
     private long decided;
 
     public static void main(String[] arguments) {
+        launch(Simulation::run, arguments);
+    }
+
+    /** As {@link #main}, for any simulation that throws an {@link AssertionError} when a seed fails. */
+    public static void launch(LongFunction<Simulation.Summary> simulation, String[] arguments) {
         if (arguments.length == 1) {
-            System.out.println(Simulation.run(Long.parseLong(arguments[0])));
+            System.out.println(simulation.apply(Long.parseLong(arguments[0])));
             return;
         }
-        Seeds seeds = run(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]));
+        Seeds seeds = run(simulation, Long.parseLong(arguments[0]), Long.parseLong(arguments[1]));
         System.out.println(seeds);
         System.exit(seeds.failures.isEmpty() ? 0 : 1);
     }
 
-    /** Stops early once it has enough failures to show. */
     static Seeds run(long first, long count) {
+        return run(Simulation::run, first, count);
+    }
+
+    /** Stops early once it has enough failures to show. */
+    public static Seeds run(LongFunction<Simulation.Summary> simulation, long first, long count) {
         Seeds seeds = new Seeds();
-        LongStream.range(first, first + count).parallel().forEach(seeds::runOne);
+        LongStream.range(first, first + count).parallel().forEach(seed -> seeds.runOne(simulation, seed));
         return seeds;
     }
 
-    synchronized Map<String, Long> totals() {
+    public synchronized Map<String, Long> totals() {
         return totals;
     }
 
-    synchronized Map<Long, String> failures() {
+    public synchronized Map<Long, String> failures() {
         return failures;
     }
 
@@ -55,10 +65,10 @@ public final class Seeds {
         return text + "%d of %d seeds failed; %d histories fully decided".formatted(failures.size(), runs, decided);
     }
 
-    private void runOne(long seed) {
+    private void runOne(LongFunction<Simulation.Summary> simulation, long seed) {
         if (!hasEnoughFailures()) {
             try {
-                note(Simulation.run(seed));
+                note(simulation.apply(seed));
             } catch (AssertionError failure) {
                 note(seed, failure);
             }

@@ -1,0 +1,169 @@
+package dev.tidelock.sim.raft;
+
+import static dev.tidelock.sim.raft.Invariant.COMPLETIONS_ONCE_AND_IN_ORDER;
+import static dev.tidelock.sim.raft.Invariant.NO_COPY_HITS_A_BUG;
+import static dev.tidelock.sim.raft.Invariant.STATE_MACHINE_CONTRACT;
+
+import dev.tidelock.replication.Group;
+import dev.tidelock.replication.StateMachine;
+import dev.tidelock.replication.host.Replica;
+import dev.tidelock.sim.raft.Referee.State;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A real {@link Replica} with its user: a state machine that tells the referee all, and appends while it leads. */
+final class Copy implements StateMachine {
+    final Server server;
+    final Replica replica;
+    private final World world;
+    private final Referee referee;
+    private State state = State.EMPTY;
+    private long term;
+    private boolean leads;
+    private long appended;
+    private long failedInTerm;
+    private int outstanding;
+    private boolean stopping;
+    private boolean stopped;
+
+    Copy(World world, Server server, String group, List<String> members, Referee referee) {
+        this.world = world;
+        this.server = server;
+        this.referee = referee;
+        replica = server.replicas().startGroup(group, members, this, referee::hasRecords);
+    }
+
+    State state() {
+        return state;
+    }
+
+    boolean leads() {
+        return leads;
+    }
+
+    boolean awaitsCompletions() {
+        return outstanding > 0;
+    }
+
+    /** In its latest term, even if that is over. */
+    void append() {
+        if (term == 0 || stopping) {
+            return;
+        }
+        boolean empty = world.chance(0.05);
+        appended += empty ? 0 : 1;
+        int padding = world.mix.largeRecords && world.chance(0.1) ? 600_000 : world.random.nextInt(100);
+        byte[] record = empty
+                ? new byte[0]
+                : ByteBuffer.allocate(2 * Long.BYTES + padding)
+                        .putLong(term)
+                        .putLong(appended)
+                        .array();
+        outstanding++;
+        replica.append(term, record, new Receipt(term, appended));
+    }
+
+    private final class Receipt implements Group.Completion {
+        private final long term;
+        private final long number;
+        private boolean called;
+
+        Receipt(long term, long number) {
+            this.term = term;
+            this.number = number;
+        }
+
+        @Override
+        public void completed(boolean committed) {
+            COMPLETIONS_ONCE_AND_IN_ORDER.require(!called, "%s completes %d.%d twice", server, term, number);
+            called = true;
+            outstanding--;
+            if (committed) {
+                boolean justApplied = number == 0 || (state.term() == term && state.number() == number);
+                COMPLETIONS_ONCE_AND_IN_ORDER.require(
+                        justApplied && leads, "%s confirms %d.%d at %s", server, term, number, state);
+                COMPLETIONS_ONCE_AND_IN_ORDER.require(
+                        failedInTerm != term, "%s confirms %d.%d after a failure", server, term, number);
+                referee.confirmed(term);
+                world.moment("record is confirmed", server);
+            } else if (term == Copy.this.term) {
+                failedInTerm = term;
+            }
+        }
+    }
+
+    void stop(Runnable then) {
+        if (!stopping) {
+            stopping = true;
+            checkForBug();
+            var _ = replica.stop()
+                    .thenRun(() -> server.threads().execute(() -> {
+                        STATE_MACHINE_CONTRACT.require(!leads, "%s has stopped without stepping down", server);
+                        COMPLETIONS_ONCE_AND_IN_ORDER.require(
+                                outstanding == 0, "%s has stopped with records open", server);
+                        stopped = true;
+                        then.run();
+                    }));
+        }
+    }
+
+    boolean isStopping() {
+        return stopping;
+    }
+
+    void checkForBug() {
+        String waitingFor = replica.status().waitingFor();
+        NO_COPY_HITS_A_BUG.require(waitingFor == null || !waitingFor.contains("after a bug"), "%s", waitingFor);
+    }
+
+    private void called(String method, boolean allowed) {
+        STATE_MACHINE_CONTRACT.require(allowed && !stopped, "%s is called out of turn on %s", method, server);
+    }
+
+    @Override
+    public void apply(ByteBuffer record) {
+        called("apply", true);
+        state = state.after(record.getLong(), record.getLong(), record.remaining());
+        STATE_MACHINE_CONTRACT.require(!leads || state.term() == term, "%s applies %s as leader", server, state);
+        world.trace(() -> server + " applies " + state);
+        referee.applied(server, state);
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        called("snapshot", true);
+        State captured = state;
+        // Large enough, at times, to travel in several pieces.
+        int padding = world.random.nextInt(world.chance(0.2) ? 1000 : 10);
+        return output -> {
+            output.write(captured.toBytes());
+            output.write(new byte[padding]);
+        };
+    }
+
+    @Override
+    public void restore(InputStream snapshot) throws IOException {
+        called("restore", !leads);
+        state = State.of(snapshot.readAllBytes());
+        referee.restored(server, state);
+    }
+
+    @Override
+    public void becameLeader(long next) {
+        called("becameLeader", !leads && next > term);
+        leads = true;
+        term = next;
+        appended = 0;
+        referee.serves(server, term, state);
+        world.moment("leader begins to serve", server);
+        server.threads().execute(this::append);
+    }
+
+    @Override
+    public void steppedDown() {
+        called("steppedDown", leads);
+        leads = false;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tidelock.sim.raft;
+
+import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.FakeDisk;
+import dev.tidelock.replication.storage.FakeDisk.Fault;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** A server's disk, and what can be done to it behind the server's back. */
+final class Drive {
+    static final Path GROUPS = Path.of("/groups");
+
+    @FunctionalInterface
+    interface Work {
+        void run() throws IOException;
+    }
+
+    final FakeDisk disk;
+    private final World world;
+    private Function<FakeDisk.Call, Fault> faults = _ -> Fault.NONE;
+
+    Drive(World world) {
+        this.world = world;
+        disk = new FakeDisk(world.random.nextLong(), world.mix.largeRecords ? 4096 : world.pick(List.of(16, 512)));
+    }
+
+    void inject(Function<FakeDisk.Call, Fault> faults) {
+        this.faults = faults;
+        disk.inject(faults);
+    }
+
+    void heal() {
+        inject(_ -> Fault.NONE);
+    }
+
+    void withoutFaults(Work work) {
+        disk.heal();
+        try {
+            work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        disk.inject(faults);
+    }
+
+    Map<Path, byte[]> backUp(String group) {
+        Map<Path, byte[]> files = new TreeMap<>();
+        withoutFaults(() -> read(GROUPS.resolve(group), files));
+        return files;
+    }
+
+    private void read(Path path, Map<Path, byte[]> files) throws IOException {
+        Disk.Kind kind = disk.kind(path);
+        if (kind == Disk.Kind.DIRECTORY) {
+            for (Path child : disk.list(path)) {
+                read(child, files);
+            }
+        } else if (kind == Disk.Kind.FILE) {
+            try (Disk.File file = disk.openToRead(path)) {
+                ByteBuffer content = ByteBuffer.allocate((int) file.size());
+                file.read(0, content);
+                files.put(path, content.array());
+            }
+        }
+    }
+
+    void restore(String group, Map<Path, byte[]> files) {
+        withoutFaults(() -> {
+            disk.delete(GROUPS.resolve(group));
+            for (Map.Entry<Path, byte[]> file : files.entrySet()) {
+                disk.ensureDirectory(file.getKey().resolve("..").normalize());
+                disk.replace(file.getKey(), file.getValue());
+            }
+        });
+    }
+
+    void flipBit(String group) {
+        Map<Path, byte[]> files = backUp(group);
+        files.values().removeIf(content -> content.length == 0);
+        if (!files.isEmpty()) {
+            Map.Entry<Path, byte[]> file = world.pick(files.entrySet());
+            withoutFaults(() -> disk.flipBit(file.getKey(), world.random.nextInt(file.getValue().length)));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tidelock.sim.raft;
+
+/** What must hold in every run. */
+enum Invariant {
+    /** No two copies send entries, or are told that they lead, in one term. */
+    ONE_LEADER_A_TERM,
+    /** Every copy applies the same records in the same order, and every snapshot stands for a prefix of them. */
+    SAME_HISTORY,
+    /** A new leader has every record that was committed, and no record of an earlier term commits after it begins. */
+    NOTHING_COMMITTED_IS_LOST,
+    /** The records that survive from a term are a prefix of those appended in it. */
+    PREFIX_OF_EACH_TERM,
+    /** A completion is called once. If it says yes, its record has just been applied and no earlier one has failed. */
+    COMPLETIONS_ONCE_AND_IN_ORDER,
+    /** Beginnings and ends of terms alternate, a leader is not restored, and a stopped copy makes no call. */
+    STATE_MACHINE_CONTRACT,
+    /** No copy stops because one of its own checks has failed. */
+    NO_COPY_HITS_A_BUG,
+    /** No alarm rings again and again without time to pass. */
+    NO_SPINNING,
+    /** When faults stop, each group soon commits a new record, all members apply it, and every request has its answer. */
+    PROGRESS;
+
+    void require(boolean holds, String format, Object... details) {
+        if (!holds) {
+            throw new AssertionError(this + ": " + format.formatted(details));
+        }
+    }
+}
