@@ -69,7 +69,8 @@ final class ResultFiles {
     private static Saved read(Path file) {
         try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
             JsonNode json = Json.MAPPER.readTree(in);
-            require(json.path("version").asInt() == Saved.VERSION, file + " was written by another version");
+            int version = json.path("version").asInt();
+            require(version >= 1 && version <= Saved.VERSION, file + " was written by another version");
             return Json.MAPPER.treeToValue(json, Saved.class);
         } catch (IOException e) {
             throw new WorkloadException(file + " cannot be read as the result of a run: " + e);

@@ -38,6 +38,11 @@ final class Results implements AutoCloseable {
             Map<String, byte[]> digests,
             Transcript.Saved transcript) {
         static final int VERSION = 2;
+
+        Saved {
+            // Version 1 had none.
+            transcript = Objects.requireNonNullElse(transcript, Transcript.Saved.EMPTY);
+        }
     }
 
     final Workload workload;

@@ -41,7 +41,9 @@ final class Transcript implements AutoCloseable {
 
     /** One process's transcript. Processes on one machine name the same {@code clock}. */
     @SuppressWarnings("ArrayRecordComponent") // It is only carried, and never compared.
-    record Saved(String clock, Set<String> recorded, Set<String> startedEmpty, long endNs, byte[] lines) {}
+    record Saved(String clock, Set<String> recorded, Set<String> startedEmpty, long endNs, byte[] lines) {
+        static final Saved EMPTY = new Saved("", Set.of(), Set.of(), Long.MAX_VALUE, new byte[0]);
+    }
 
     private final Map<String, Connector> connectors;
     private final long limitBytes;

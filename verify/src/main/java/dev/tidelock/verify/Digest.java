@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -26,6 +27,11 @@ record Digest(
         Sampler.Sample byItems,
         List<Violation> found,
         Map<String, Long> buffered) {
+    Digest {
+        // Version 1 had none.
+        buffered = Objects.requireNonNullElse(buffered, Map.of());
+    }
+
     /**
      * The tally of one writer.
      *

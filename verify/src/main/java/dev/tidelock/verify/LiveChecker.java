@@ -177,8 +177,8 @@ public final class LiveChecker {
     public void merge(byte[] digest) {
         Digest.Envelope envelope = Digest.Envelope.decode(digest);
         checkArgument(
-                envelope.version() == Digest.Envelope.VERSION,
-                "the digest has version %s, not %s",
+                envelope.version() >= 1 && envelope.version() <= Digest.Envelope.VERSION,
+                "the digest has version %s, and this release reads up to %s",
                 envelope.version(),
                 Digest.Envelope.VERSION);
         checkArgument(envelope.connector().equals(name), "the digest is of %s, not %s", envelope.connector(), name);
