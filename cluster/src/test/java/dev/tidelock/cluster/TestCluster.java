@@ -55,7 +55,7 @@ final class TestCluster implements AutoCloseable {
         timing = new MemberConfig.Timing(
                 replaceAfter,
                 Duration.ofMillis(500),
-                new ReplicationOptions(ReplicationOptions.DEFAULT.electionTimeout(), 16 << 10, 64L << 20));
+                new ReplicationOptions(16 << 10));
         expected = servers.length;
         founders = List.of(servers).stream().limit(3).map(this::peer).toList();
     }

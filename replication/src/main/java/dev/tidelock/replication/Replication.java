@@ -3,7 +3,6 @@ package dev.tidelock.replication;
 import dev.tidelock.net.Transport;
 import dev.tidelock.replication.host.Replicas;
 import dev.tidelock.replication.host.Surroundings;
-import dev.tidelock.replication.jraft.RaftReplication;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,9 +14,6 @@ import java.util.function.BooleanSupplier;
 public interface Replication extends AutoCloseable {
     /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
     static Replication start(Transport transport, Path directory, ReplicationOptions options) throws IOException {
-        if (Boolean.getBoolean("tidelock.trial.jraft")) {
-            return new RaftReplication(transport, Disk.LOCAL, directory, options);
-        }
         return new Replicas(Surroundings.real(transport, Disk.LOCAL), directory, options);
     }
 

@@ -58,7 +58,7 @@ final class TestCluster implements AutoCloseable {
 
     TestCluster(Path root, long snapshotAfterBytes) throws IOException {
         this.root = root;
-        options = new ReplicationOptions(ReplicationOptions.DEFAULT.electionTimeout(), snapshotAfterBytes, 4 << 20);
+        options = new ReplicationOptions(snapshotAfterBytes);
     }
 
     /** Starts copies of a group whose members are a, b and c. */

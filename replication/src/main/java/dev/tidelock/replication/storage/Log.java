@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Log implements Closeable {
     private static final int MAX_SPARE_SEGMENTS = 16;
-    private static final long RECENT_BYTES = 2 << 20;
-    private static final int RECENT_ENTRIES = 256;
 
     private final Disk disk;
     private final Path directory;
@@ -33,10 +31,6 @@ public final class Log implements Closeable {
     private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final ByteBuffer staging = ByteBuffer.allocateDirect(Blocks.TRANSFER_BYTES);
 
-    /** Raft reads the latest entries again and again, if only for their terms. */
-    private final ConcurrentNavigableMap<Long, Entry> recent = new ConcurrentSkipListMap<>();
-
-    private long recentBytes;
     private long firstNeededIndex;
     private volatile long nextIndex;
 
@@ -78,10 +72,6 @@ public final class Log implements Closeable {
 
     /** Null if the log does not reach the index, or no longer holds it. */
     public @Nullable Entry read(long index) throws IOException {
-        Entry cached = recent.get(index);
-        if (cached != null) {
-            return cached;
-        }
         Map.Entry<Long, Segment> holder = segments.floorEntry(index);
         if (holder == null || index >= holder.getValue().nextIndex()) {
             return null;
@@ -103,18 +93,8 @@ public final class Log implements Closeable {
             Map.Entry<Long, Segment> last = segments.lastEntry();
             Segment segment = last == null || last.getValue().end() >= segmentBytes ? startSegment() : last.getValue();
             segment.append(entries, staging);
-            entries.forEach(this::remember);
             nextIndex = segment.nextIndex();
         });
-    }
-
-    private void remember(Entry entry) {
-        recent.put(entry.index(), entry);
-        recentBytes += entry.payload().remaining();
-        while (recent.firstKey() < entry.index()
-                && (recentBytes > RECENT_BYTES || entry.index() - recent.firstKey() >= RECENT_ENTRIES)) {
-            recentBytes -= recent.pollFirstEntry().getValue().payload().remaining();
-        }
     }
 
     private Segment startSegment() throws IOException {
@@ -168,8 +148,6 @@ public final class Log implements Closeable {
 
     private void cut(long index) throws IOException {
         nextIndex = Math.min(nextIndex, index);
-        recent.clear();
-        recentBytes = 0;
         for (Segment segment : segments.descendingMap().values()) {
             if (segment.firstIndex() <= index) {
                 segment.keepBefore(index);

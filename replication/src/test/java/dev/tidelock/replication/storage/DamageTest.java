@@ -3,12 +3,11 @@ package dev.tidelock.replication.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import dev.tidelock.replication.storage.FakeDisk.Fault;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -188,19 +187,15 @@ class DamageTest {
 
     @Test
     void theFirstReleasesLabelIsReadAndNoLengthInItIsTrusted(@TempDir Path folder) throws IOException {
-        var meta = SnapshotMeta.newBuilder()
-                .setLastIncludedIndex(9)
-                .setLastIncludedTerm(2)
-                .addPeers("a:1")
-                .build();
-        var table = new LocalSnapshotMetaTable(new RaftOptions());
-        table.setMeta(meta);
+        // Index 9, term 2 and the member "a:1", after the name of the type.
+        byte[] label = HexFormat.of().parseHex("080910021a03613a31");
+        byte[] type = "jraft.LocalSnapshotPbMeta".getBytes(StandardCharsets.US_ASCII);
+        byte[] bytes = ByteBuffer.allocate(10 + type.length + label.length)
+                .putInt(type.length).put(type).putInt(2 + label.length).put((byte) 0x0a).put((byte) label.length).put(label).array();
         Path file = folder.resolve("__raft_snapshot_meta");
-        table.saveToFile(file.toString());
-        byte[] bytes = Files.readAllBytes(file);
         bytes[0] ^= 0x40;
         Files.write(file, bytes);
-        assertThat(SnapshotLabel.read(Disk.LOCAL, folder)).isEqualTo(meta.toByteArray());
+        assertThat(SnapshotLabel.read(Disk.LOCAL, folder)).isEqualTo(label);
 
         ByteBuffer.wrap(bytes).putInt(34, -1);
         Files.write(file, bytes);

@@ -50,7 +50,6 @@ final class Mix {
         longestFaultMillis = world.pick(List.of(100, 1000, 4000));
         largeRecords = world.chance(0.01);
         long snapshotBytes = largeRecords ? 4 << 20 : world.pick(List.of(400, 2000, 8000, 1 << 20));
-        ReplicationOptions usual = ReplicationOptions.DEFAULT;
-        options = new ReplicationOptions(usual.electionTimeout(), snapshotBytes, usual.maxOutstandingBytes());
+        options = new ReplicationOptions(snapshotBytes);
     }
 }
