@@ -8,8 +8,8 @@ in the servers. The proxy shares the machine with what it measures, so it has to
 One process is an HTTP CONNECT proxy, and a server names itself as the proxy user. A listener for each pair of servers would need
 1,640 ports for 41 servers, and a different address for the same peer on every server. `tc netem` needs root. Neither was built.
 
-A server sends only on connections that it dialled, so a one-way partition blocks whole connections by their dialler, and the other
-direction can still complete handshakes. A blocked connection holds its bytes and its close, as TCP would, and so resumes at once.
+One connection carries both directions between two servers, so a one-way partition blocks bytes by their sender, whoever dialled.
+A blocked direction holds its bytes and its close, as TCP would, and so resumes at once.
 
 `fault` writes a file and then tells the proxy to read it. The request carries no data, so it needs no credentials, and the
 partitions outlive a restart of the proxy.

@@ -8,7 +8,6 @@ import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.rpc.Calls;
-import dev.tidelock.cluster.rpc.Services;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Gauges;
 import dev.tidelock.cluster.shard.LeaderCalls;
@@ -35,7 +34,7 @@ final class RunningMember implements Member {
     private final Server self;
     private final Closer pieces;
     private final Transport transport;
-    private final Services services;
+    private final Calls calls;
     private final Copies copies;
     private final Gauges gauges;
     private final WarmUps warmUps;
@@ -68,8 +67,7 @@ final class RunningMember implements Member {
         Replication replication =
                 Replication.start(transport, folder.groups(), config.timing().replication());
         pieces.register(replication::close);
-        services = new Services(transport);
-        Calls calls = new Calls(services);
+        calls = new Calls(transport);
         pieces.register(calls::close);
 
         Leaders leaders = new Leaders(transport, view);
@@ -114,7 +112,7 @@ final class RunningMember implements Member {
 
     @Override
     public Service service(String name, Service.Handler handler) {
-        return services.serve("application/" + name, handler);
+        return calls.serve("application/" + name, handler);
     }
 
     @Override

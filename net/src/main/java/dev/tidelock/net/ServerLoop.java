@@ -29,7 +29,6 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
     private static final long CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final int TASKS_AT_A_TIME = 4096;
-    private static final Runnable NOTHING = () -> {};
 
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
     private final Queue<Strand> readyStrands = PlatformDependent.newMpscQueue();
@@ -153,7 +152,7 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
 
     private void reconsiderSleep() {
         if (!driver.isHeldByCaller()) {
-            tasks.add(NOTHING);
+            tasks.add(() -> {});
             wake();
         }
     }

@@ -7,28 +7,19 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Messages between servers. Every method is safe from any thread, and none blocks.
- *
- * <p>Messages to one server on one channel arrive in order and at most once, but any of them may be lost. Handlers
- * run on a network thread, so they must only enqueue. An array belongs to the transport once it is passed in, and
- * must not be changed afterwards; the same array may be sent to several servers. A server may send to itself.
+ * A {@link Messenger} that reaches servers by their addresses. An array belongs to the transport once it is passed in,
+ * and must not be changed afterwards; the same array may be sent to several servers. A server may send to itself.
  */
 public interface Transport extends Messenger, AutoCloseable {
     /** Channels are numbered from 0 up to, but not including, this. Higher numbers belong to replication. */
     int APPLICATION_CHANNELS = 32;
 
-    /** The largest message, request or reply. */
+    /** The largest message. */
     int MAX_MESSAGE_BYTES = 128 << 20;
 
     /** Starts listening. */
     static Transport start(ServerLoop loop, TransportOptions options) throws IOException {
         return new NettyTransport(loop, options);
-    }
-
-    /** Answers requests. A failure reaches the caller as an {@link IOException} with the same message. */
-    @FunctionalInterface
-    interface RequestHandler {
-        CompletableFuture<byte[]> handle(String fromServerId, byte[] request);
     }
 
     /** The HOST:PORT at which other servers reach this one. */
@@ -50,18 +41,8 @@ public interface Transport extends Messenger, AutoCloseable {
         send(serverId, channel, UnsafeByteOperations.unsafeWrap(message));
     }
 
-    /**
-     * Sends a request once. The result completes on a network thread, and fails with a {@link
-     * java.util.concurrent.TimeoutException}, or an {@link IOException} if the connection or the handler failed.
-     * After either, the request may still have been handled.
-     */
-    CompletableFuture<byte[]> request(String serverId, int channel, byte[] request, Duration timeout);
-
-    /** Sets the channel's handler. Until there is one, its requests fail. */
-    void onRequest(int channel, RequestHandler handler);
-
-    /** How much silence this server bears just now, on its connections and from its leaders. */
-    Stalls stalls();
+    /** Why the connection to the server last closed or failed, in words for an operator. */
+    String whyLost(String serverId);
 
     @Override
     void close();

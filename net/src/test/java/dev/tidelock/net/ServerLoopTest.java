@@ -1,6 +1,5 @@
 package dev.tidelock.net;
 
-import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -74,8 +74,6 @@ class ServerLoopTest {
         moved.set(loop.nowNanos());
 
         Future<List<String>> later = loop.schedule(() -> List.copyOf(rung), 50, TimeUnit.MILLISECONDS);
- assertThat(later)
-                .succeedsWithin(PATIENCE)
-                .isEqualTo(List.of("moved"));
+        assertThat(later).succeedsWithin(PATIENCE).isEqualTo(List.of("moved"));
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidelock.replication;
 
-import static dev.tidelock.replication.Await.PATIENCE;
-import static dev.tidelock.replication.Await.eventually;
+import static dev.tidelock.net.Await.PATIENCE;
+import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

@@ -2,6 +2,7 @@ package dev.tidelock.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidelock.net.TestProxy;
 import dev.tidelock.replication.storage.Disk;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package dev.tidelock.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.net.Await;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;

@@ -1,6 +1,6 @@
 package dev.tidelock.replication;
 
-import static dev.tidelock.replication.Await.eventually;
+import static dev.tidelock.net.Await.eventually;
 import static dev.tidelock.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 

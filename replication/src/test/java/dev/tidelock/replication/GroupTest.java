@@ -1,9 +1,10 @@
 package dev.tidelock.replication;
 
-import static dev.tidelock.replication.Await.PATIENCE;
-import static dev.tidelock.replication.Await.eventually;
+import static dev.tidelock.net.Await.PATIENCE;
+import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.net.Await;
 import dev.tidelock.replication.GroupStatus.Copy;
 import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.TestCluster.Server;
@@ -79,8 +80,12 @@ class GroupTest extends ClusterTest {
         Server leader = cluster.leader();
         long term = leader.ledger().leadingTerm();
         Server follower = cluster.server(cluster.others(leader.id()).getFirst());
-        assertThat(leader.append(term - 1, Ledger.record(7, 8))).succeedsWithin(PATIENCE).isEqualTo(false);
-        assertThat(follower.append(term, Ledger.record(8, 8))).succeedsWithin(PATIENCE).isEqualTo(false);
+        assertThat(leader.append(term - 1, Ledger.record(7, 8)))
+                .succeedsWithin(PATIENCE)
+                .isEqualTo(false);
+        assertThat(follower.append(term, Ledger.record(8, 8)))
+                .succeedsWithin(PATIENCE)
+                .isEqualTo(false);
         cluster.commit(1);
         assertThat(leader.ledger().numbers()).containsExactly(0L);
     }

@@ -1,9 +1,10 @@
 package dev.tidelock.replication;
 
-import static dev.tidelock.replication.Await.PATIENCE;
+import static dev.tidelock.net.Await.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.net.Await;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

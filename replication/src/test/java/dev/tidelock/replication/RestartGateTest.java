@@ -1,8 +1,8 @@
 package dev.tidelock.replication;
 
-import static dev.tidelock.replication.Await.PATIENCE;
-import static dev.tidelock.replication.Await.eventually;
-import static dev.tidelock.replication.Await.throughout;
+import static dev.tidelock.net.Await.PATIENCE;
+import static dev.tidelock.net.Await.eventually;
+import static dev.tidelock.net.Await.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.replication.GroupStatus.Role;

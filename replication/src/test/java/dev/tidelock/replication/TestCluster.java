@@ -1,9 +1,11 @@
 package dev.tidelock.replication;
 
-import static dev.tidelock.replication.Await.eventually;
+import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.net.Await;
 import dev.tidelock.net.ServerLoop;
+import dev.tidelock.net.TestProxy;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
 import dev.tidelock.replication.host.Replicas;

@@ -1,6 +1,8 @@
 package dev.tidelock.cluster.rpc;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Service;
+import dev.tidelock.net.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -15,19 +17,25 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Typed, blocking calls between servers, for everything off the path of a step. Each runs on a virtual thread. */
+/** Calls between servers. Typed ones are for everything off the path of a step: they run on virtual threads, and may block. */
 public final class Calls implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
 
-    private final Services services;
+    private final Exchanges exchanges;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    public Calls(Services services) {
-        this.services = services;
+    public Calls(Transport transport) {
+        exchanges = new Exchanges(transport);
+    }
+
+    /** For calls of plain bytes, which are handled on the loop. */
+    public Service serve(String name, Service.Handler handler) {
+        exchanges.serve(name, handler);
+        return (server, request, timeout) -> exchanges.call(server, name, request, timeout);
     }
 
     public <Q, R> void serve(Method<Q, R> method, Function<Q, R> handler) {
-        services.serve(
+        exchanges.serve(
                 method.name(),
                 (from, request) -> CompletableFuture.supplyAsync(
                         () -> {
@@ -48,7 +56,8 @@ public final class Calls implements AutoCloseable {
     }
 
     public <Q, R> CompletableFuture<R> start(String server, Method<Q, R> method, Q request, Duration timeout) {
-        return services.call(server, method.name(), Codec.write(request), timeout)
+        return exchanges
+                .call(server, method.name(), Codec.write(request), timeout)
                 .thenApplyAsync(reply -> Codec.read(reply, method.reply()), threads);
     }
 
@@ -97,5 +106,6 @@ public final class Calls implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+        exchanges.close();
     }
 }

@@ -5,7 +5,6 @@ public final class Channels {
     public static final int FRAMES = 0;
     public static final int LEADERS = 1;
     static final int CALLS = 2;
-    static final int CANCELS = 3;
 
     private Channels() {}
 }

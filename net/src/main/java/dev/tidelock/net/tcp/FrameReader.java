@@ -7,20 +7,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts one connection's chunks together again, copying each byte once. */
 final class FrameReader {
-    private final @Nullable Partial[] byChannel = new Partial[Frame.CHANNELS];
-    private @Nullable Partial current;
+    private final @Nullable Message[] byChannel = new Message[Frame.CHANNELS];
+    private @Nullable Message current;
     private int leftOfChunk;
 
-    private static final class Partial {
-        final Frame frame;
-        int filled;
+    static final class Message {
+        final int channel;
+        final byte[] bytes;
+        private int filled;
 
-        Partial(Frame frame) {
-            this.frame = frame;
+        private Message(int channel, int length) {
+            this.channel = channel;
+            bytes = new byte[length];
         }
 
-        int missing() {
-            return frame.array().length - filled;
+        private int missing() {
+            return bytes.length - filled;
         }
     }
 
@@ -32,41 +34,39 @@ final class FrameReader {
         return !input.isReadable();
     }
 
-    /** The next whole frame; or null, once it has consumed everything but an incomplete header. */
+    /** The next whole message; or null, once it has consumed everything but an incomplete header. */
     @Nullable
-    Frame next(ByteBuf input) throws IOException {
+    Message next(ByteBuf input) throws IOException {
         while (!skipReceipts(input) && (current != null || input.readableBytes() >= Frame.CHUNK_HEADER_BYTES)) {
-            Partial partial = current != null ? current : readHeader(input);
+            Message message = current != null ? current : readHeader(input);
             int length = Math.min(leftOfChunk, input.readableBytes());
-            input.readBytes(partial.frame.array(), partial.filled, length);
-            partial.filled += length;
+            input.readBytes(message.bytes, message.filled, length);
+            message.filled += length;
             leftOfChunk -= length;
-            current = leftOfChunk > 0 ? partial : null;
-            if (partial.missing() == 0) {
-                byChannel[partial.frame.channel()] = null;
-                return partial.frame;
+            current = leftOfChunk > 0 ? message : null;
+            if (message.missing() == 0) {
+                byChannel[message.channel] = null;
+                return message;
             }
         }
         return null;
     }
 
-    private Partial readHeader(ByteBuf input) throws IOException {
+    private Message readHeader(ByteBuf input) throws IOException {
         int channel = input.readUnsignedByte();
-        Frame.Kind kind = Frame.Kind.of(input.readUnsignedByte());
-        long requestId = input.readLong();
-        int frameBytes = input.readInt();
+        int messageBytes = input.readInt();
         leftOfChunk = input.readInt();
-        if (frameBytes < 0 || frameBytes > Transport.MAX_MESSAGE_BYTES) {
-            throw new IOException("it sent a message of " + frameBytes + " bytes");
+        if (messageBytes < 0 || messageBytes > Transport.MAX_MESSAGE_BYTES) {
+            throw new IOException("it sent a message of " + messageBytes + " bytes");
         }
-        Partial partial = byChannel[channel];
-        if (partial == null) {
-            partial = new Partial(new Frame(channel, kind, requestId, new byte[frameBytes]));
-            byChannel[channel] = partial;
+        Message message = byChannel[channel];
+        if (message == null) {
+            message = new Message(channel, messageBytes);
+            byChannel[channel] = message;
         }
-        if (leftOfChunk < 0 || leftOfChunk > partial.missing()) {
+        if (leftOfChunk < 0 || leftOfChunk > message.missing()) {
             throw new IOException("it sent a chunk that does not fit its message");
         }
-        return partial;
+        return message;
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidelock.net.tcp;
 
-import dev.tidelock.net.Stalls;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,7 +1,6 @@
 package dev.tidelock.net.tcp;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -9,7 +8,6 @@ import dev.tidelock.net.Loop;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.net.StallLog;
-import dev.tidelock.net.Stalls;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
 import io.netty.bootstrap.ServerBootstrap;
@@ -27,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
@@ -48,7 +45,6 @@ public final class NettyTransport implements Transport {
     private final Dialler dialler;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<Integer, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
-    private final Map<Integer, RequestHandler> requestHandlers = new ConcurrentHashMap<>();
     private final List<Consumer<String>> lossListeners = new CopyOnWriteArrayList<>();
     private final Stalls stalls = new Stalls(System::nanoTime);
     private final StallLog stallLog = new StallLog("This server");
@@ -135,8 +131,13 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void send(String serverId, int channel, ByteString message) {
-        check(channel, message.size());
-        peer(serverId).send(new Frame(channel, Frame.Kind.MESSAGE, 0, message));
+        Objects.checkIndex(channel, Frame.CHANNELS);
+        checkArgument(
+                message.size() <= MAX_MESSAGE_BYTES,
+                "a message of %s bytes is over the limit of %s",
+                message.size(),
+                MAX_MESSAGE_BYTES);
+        peer(serverId).send(new Frame(channel, message));
     }
 
     @Override
@@ -150,28 +151,8 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public CompletableFuture<byte[]> request(String serverId, int channel, byte[] request, Duration timeout) {
-        check(channel, request.length);
-        Peer peer = peer(serverId);
-        var reply = new CompletableFuture<byte[]>();
-        peer.send(new Frame(channel, Frame.Kind.REQUEST, peer.requests.register(reply, timeout), request));
-        return reply;
-    }
-
-    private static void check(int channel, int bytes) {
-        Objects.checkIndex(channel, Frame.CHANNELS);
-        checkArgument(
-                bytes <= MAX_MESSAGE_BYTES, "a message of %s bytes is over the limit of %s", bytes, MAX_MESSAGE_BYTES);
-    }
-
-    @Override
     public void onMessage(int channel, MessageHandler handler) {
         messageHandlers.put(channel, handler);
-    }
-
-    @Override
-    public void onRequest(int channel, RequestHandler handler) {
-        requestHandlers.put(channel, handler);
     }
 
     @Override
@@ -180,8 +161,8 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public Stalls stalls() {
-        return stalls;
+    public String whyLost(String serverId) {
+        return peer(serverId).whyLost;
     }
 
     @Override
@@ -190,7 +171,6 @@ public final class NettyTransport implements Transport {
         ticks.close();
         onLoop(() -> peers.values().forEach(Peer::flush));
         channels.close().awaitUninterruptibly(5, TimeUnit.SECONDS);
-        peers.values().forEach(peer -> peer.requests.failAll("this server is stopping"));
     }
 
     String clusterId() {
@@ -251,45 +231,14 @@ public final class NettyTransport implements Transport {
         }
     }
 
-    void dispatch(Peer from, Frame frame) {
-        switch (frame.kind()) {
-            case MESSAGE -> handleMessage(from, frame);
-            case REQUEST -> handleRequest(from, frame);
-            case REPLY, FAILURE -> from.requests.answer(frame);
-        }
-    }
-
-    private void handleMessage(Peer from, Frame frame) {
-        MessageHandler handler = messageHandlers.get(frame.channel());
+    void dispatch(String from, int channel, byte[] message) {
+        MessageHandler handler = messageHandlers.get(channel);
         try {
             if (handler != null) {
-                handler.handle(from.id, frame.array());
+                handler.handle(from, message);
             }
         } catch (RuntimeException e) {
-            LOG.error("The handler of channel {} failed on a message from {}", frame.channel(), from.id, e);
+            LOG.error("The handler of channel {} failed on a message from {}", channel, from, e);
         }
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The last stage only enqueues.
-    private void handleRequest(Peer from, Frame frame) {
-        int channel = frame.channel();
-        long id = frame.requestId();
-        RequestHandler handler = requestHandlers.getOrDefault(
-                channel, (_, _) -> CompletableFuture.failedFuture(new IOException(serverId + " is not ready")));
-        CompletableFuture.completedFuture(frame.array())
-                .thenCompose(request -> handler.handle(from.id, request))
-                .thenApply(reply -> {
-                    check(channel, reply.length);
-                    return new Frame(channel, Frame.Kind.REPLY, id, reply);
-                })
-                .exceptionally(failure -> new Frame(
-                        channel, Frame.Kind.FAILURE, id, describe(failure).getBytes(UTF_8)))
-                .thenAccept(from::send);
-    }
-
-    private static String describe(Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-        return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     }
 }

@@ -43,8 +43,7 @@ final class Outbox {
             Frame frame = lane.frames.element();
             int room = Math.min(CHUNK_BYTES, buffer.writableBytes() - Frame.CHUNK_HEADER_BYTES);
             int length = Math.min(room, frame.payload().size() - lane.sentOfFirst);
-            buffer.writeByte(frame.channel()).writeByte(frame.kind().code).writeLong(frame.requestId());
-            buffer.writeInt(frame.payload().size()).writeInt(length);
+            buffer.writeByte(frame.channel()).writeInt(frame.payload().size()).writeInt(length);
             frame.payload()
                     .substring(lane.sentOfFirst, lane.sentOfFirst + length)
                     .copyTo(buffer.internalNioBuffer(buffer.writerIndex(), length));

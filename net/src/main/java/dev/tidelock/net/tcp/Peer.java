@@ -26,7 +26,6 @@ final class Peer {
     private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     final String id;
-    final Requests requests;
     final Liveness liveness;
     private final NettyTransport transport;
     private final boolean choosing;
@@ -34,6 +33,7 @@ final class Peer {
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private final Runnable flush = this::flush;
     private volatile @Nullable String bookAddress;
+    volatile String whyLost = "";
 
     // Owned by the loop.
     private final Outbox outbox = new Outbox();
@@ -53,7 +53,6 @@ final class Peer {
         this.transport = transport;
         this.id = id;
         this.liveness = liveness;
-        requests = new Requests(id, transport.loop());
         choosing = transport.serverId().compareTo(id) < 0;
     }
 
@@ -87,7 +86,8 @@ final class Peer {
         if (id.equals(transport.serverId())) {
             // Counted first, since a handler may answer.
             for (int left = submitted.size(); left > 0; left--) {
-                transport.dispatch(this, submitted.remove().asReceived());
+                Frame frame = submitted.remove();
+                transport.dispatch(id, frame.channel(), frame.payload().toByteArray());
             }
             return;
         }
@@ -220,7 +220,7 @@ final class Peer {
             reportedLost = true;
             LOG.info("Cannot reach server {}: {}", id, reason);
         }
-        requests.failAll(reason);
+        whyLost = reason;
         transport.peerLost(id);
     }
 }

@@ -58,8 +58,8 @@ final class PeerConnection extends Connection {
             throw new IOException("it sent messages uninvited");
         }
         peer.arrived(this, hello, !reader.skipReceipts(input));
-        for (Frame frame; !isClosed() && (frame = reader.next(input)) != null; ) {
-            transport.dispatch(peer, frame);
+        for (FrameReader.Message message; !isClosed() && (message = reader.next(input)) != null; ) {
+            transport.dispatch(peer.id, message.channel, message.bytes);
         }
     }
 

@@ -1,4 +1,4 @@
-package dev.tidelock.net;
+package dev.tidelock.net.tcp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tidelock.replication;
+package dev.tidelock.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,7 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An HTTP CONNECT proxy to named servers on loopback. It delays traffic, or swallows it without closing anything. */
-final class TestProxy implements AutoCloseable {
+public final class TestProxy implements AutoCloseable {
     private static final Pattern CONNECT = Pattern.compile(
             "CONNECT (\\S+) .*authorization: Basic (\\S+).*", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
@@ -40,7 +40,7 @@ final class TestProxy implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
-    TestProxy(Duration roundTrip) throws IOException {
+    public TestProxy(Duration roundTrip) throws IOException {
         oneWay = roundTrip.dividedBy(2);
         spawn(() -> {
             while (true) {
@@ -51,24 +51,24 @@ final class TestProxy implements AutoCloseable {
         });
     }
 
-    InetSocketAddress address() {
+    public InetSocketAddress address() {
         return (InetSocketAddress) listener.getLocalSocketAddress();
     }
 
-    void name(String address, String serverId) {
+    public void name(String address, String serverId) {
         serverByPort.put(HostAndPort.fromString(address).getPort(), serverId);
     }
 
     /** Takes the ids of the sender and the receiver. A direction that has lost a byte never works again. */
-    void cut(BiPredicate<String, String> fromAndTo) {
+    public void cut(BiPredicate<String, String> fromAndTo) {
         cut = fromAndTo;
     }
 
-    void isolate(String serverId) {
+    public void isolate(String serverId) {
         cut((from, to) -> from.equals(serverId) || to.equals(serverId));
     }
 
-    void heal() {
+    public void heal() {
         cut((_, _) -> false);
     }
 

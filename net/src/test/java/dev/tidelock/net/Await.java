@@ -1,15 +1,15 @@
-package dev.tidelock.replication;
+package dev.tidelock.net;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 
 /** Waits for assertions about other threads' work to hold. */
-final class Await {
-    static final Duration PATIENCE = Duration.ofSeconds(30);
+public final class Await {
+    public static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private Await() {}
 
-    static void eventually(Runnable assertions) {
+    public static void eventually(Runnable assertions) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             try {
@@ -24,7 +24,7 @@ final class Await {
         }
     }
 
-    static void throughout(Duration duration, Runnable assertions) {
+    public static void throughout(Duration duration, Runnable assertions) {
         long deadline = System.nanoTime() + duration.toNanos();
         while (System.nanoTime() - deadline < 0) {
             assertions.run();

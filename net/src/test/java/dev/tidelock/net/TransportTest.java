@@ -1,16 +1,12 @@
-package dev.tidelock.replication;
+package dev.tidelock.net;
 
-import static dev.tidelock.replication.Await.PATIENCE;
-import static dev.tidelock.replication.Await.eventually;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static dev.tidelock.net.Await.PATIENCE;
+import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidelock.net.ServerLoop;
-import dev.tidelock.net.Transport;
-import dev.tidelock.net.TransportOptions;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -23,12 +19,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssertAlternative;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -42,9 +40,14 @@ class TransportTest {
 
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     private static final int ECHO = 0;
+    private static final int ECHOED = 9;
     private static final byte[] PING = {1, 2, 3};
 
     private final List<Transport> started = new ArrayList<>();
+
+    private final Queue<Ping> pings = new ConcurrentLinkedQueue<>();
+
+    private record Ping(Transport from, String to, CompletableFuture<byte[]> echo) {}
 
     @TempDir
     Path folder;
@@ -70,17 +73,32 @@ class TransportTest {
 
     private Transport start(TransportOptions options) throws IOException {
         Transport transport = Transport.start(loop, options);
-        transport.onRequest(ECHO, (_, request) -> completedFuture(request));
+        transport.onMessage(ECHO, (from, message) -> transport.send(from, ECHOED, message));
+        transport.onMessage(ECHOED, (from, message) -> echoes(transport, from).forEach(echo -> echo.complete(message)));
+        transport.onPeerLost(peer -> echoes(transport, peer)
+                .forEach(echo -> echo.completeExceptionally(new IOException(transport.whyLost(peer)))));
         started.forEach(earlier -> earlier.setAddress(options.serverId(), transport.address()));
         started.add(transport);
         return transport;
     }
 
-    private static CompletableFuture<byte[]> ping(Transport from, String to) {
-        return from.request(to, ECHO, PING, PATIENCE.multipliedBy(2));
+    private Stream<CompletableFuture<byte[]>> echoes(Transport from, String to) {
+        return pings.stream()
+                .filter(ping -> ping.from().equals(from) && ping.to().equals(to))
+                .map(Ping::echo);
     }
 
-    private static void assertAnswers(Transport from, String to) {
+    /** Fails if the connection is lost first. */
+    private CompletableFuture<byte[]> ping(Transport from, String to) {
+        var ping = new Ping(from, to, new CompletableFuture<>());
+        loop.execute(() -> {
+            pings.add(ping);
+            from.send(to, ECHO, PING);
+        });
+        return ping.echo();
+    }
+
+    private void assertAnswers(Transport from, String to) {
         eventually(() -> assertThat(ping(from, to)).succeedsWithin(PATIENCE).isEqualTo(PING));
     }
 
@@ -163,42 +181,10 @@ class TransportTest {
     }
 
     @Test
-    void aRequestIsAnsweredFailsOrTimesOut() throws IOException {
+    void aServerReachesItselfButNotOneWithoutAnAddress() throws IOException {
         Transport a = start("a");
-        Transport b = start("b");
-        b.onRequest(1, (from, _) -> {
-            throw new IllegalStateException("no room for " + from);
-        });
-        b.onRequest(2, (_, _) -> new CompletableFuture<>());
         assertAnswers(a, "a");
-        assertAnswers(a, "b");
-        failureOf(a.request("b", 1, PING, PATIENCE)).withMessage("no room for a");
-        failureOf(a.request("b", 2, PING, Duration.ofMillis(50))).isInstanceOf(TimeoutException.class);
-        failureOf(a.request("b", 3, PING, PATIENCE)).withMessage("b is not ready");
         failureOf(ping(a, "nobody")).withMessageContaining("its address is not known");
-    }
-
-    @Test
-    void aReplyMeantForAnEarlierRunAnswersNothing() throws IOException {
-        Transport first = start("a");
-        Transport b = start("b");
-        List<CompletableFuture<byte[]>> replies = new CopyOnWriteArrayList<>();
-        b.onRequest(1, (_, _) -> {
-            var reply = new CompletableFuture<byte[]>();
-            replies.add(reply);
-            return reply;
-        });
-        var abandoned = first.request("b", 1, PING, PATIENCE);
-        eventually(() -> assertThat(replies).hasSize(1));
-        first.close();
-        failureOf(abandoned).isInstanceOf(IOException.class);
-        Transport second = start("a");
-        second.setAddress("b", b.address());
-        var fresh = second.request("b", 1, PING, PATIENCE);
-        eventually(() -> assertThat(replies).hasSize(2));
-        replies.get(0).complete(new byte[] {0});
-        replies.get(1).complete(new byte[] {1});
-        assertThat(fresh).succeedsWithin(PATIENCE).isEqualTo(new byte[] {1});
     }
 
     @Test
@@ -250,7 +236,7 @@ class TransportTest {
     }
 
     @Test
-    void aRequestWhoseReplyWasLostFailsBeforeItsDeadline() throws IOException {
+    void aConnectionThatCarriesOnlyOneWayIsReportedLost() throws IOException {
         try (var proxy = new TestProxy(Duration.ZERO)) {
             Transport a = start("a", null, proxy);
             start("b", null, proxy);

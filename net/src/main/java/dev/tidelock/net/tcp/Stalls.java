@@ -1,15 +1,15 @@
-package dev.tidelock.net;
+package dev.tidelock.net.tcp;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * How long this server and its leaders have lately stood still without failing, which is how long silence must be
+ * How long one server has lately stood still without failing, which is how long silence must be
  * borne. Under overload, collections and a lack of CPU stop whole processes again and again. A failover then only adds
  * to the load, since every client repeats all that it has outstanding. Any thread.
  */
-public final class Stalls {
+final class Stalls {
     private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int PERIODS = 10;
 
@@ -27,13 +27,13 @@ public final class Stalls {
     private final long[] longestNanos = new long[PERIODS];
     private long period;
 
-    public Stalls(LongSupplier clockNanos) {
+    Stalls(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
         period = Math.floorDiv(clockNanos.getAsLong(), PERIOD_NANOS);
     }
 
     /** Notes how late something regular came. Earlier stalls are forgotten only through further calls. */
-    public synchronized void note(long lateNanos) {
+    synchronized void note(long lateNanos) {
         long now = Math.floorDiv(clockNanos.getAsLong(), PERIOD_NANOS);
         int slot = Math.floorMod(now, PERIODS);
         if (now == period && lateNanos <= longestNanos[slot]) {
@@ -50,7 +50,7 @@ public final class Stalls {
     }
 
     /** How long a server may be silent before it counts as failed. */
-    public long patienceNanos(long atLeastNanos) {
+    long patienceNanos(long atLeastNanos) {
         return Math.max(atLeastNanos, patienceNanos);
     }
 }
