@@ -8,9 +8,11 @@ import random
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -94,6 +96,17 @@ class Cluster:
 
     def token(self, *rights: str) -> str:
         return self.run("credentials", "token", *rights).strip()
+
+    def metric(self, server: str, name: str) -> float:
+        """One without labels, named without its prefix. The cluster must have TLS."""
+        request = urllib.request.Request(
+            f"https://127.0.0.1:{self.ports[server] + 1}/metrics",
+            headers={"Authorization": f"Bearer {self.environment['TIDELOCK_TOKEN']}"},
+        )
+        trust = ssl.create_default_context(cafile=self.environment["TIDELOCK_CA"])
+        with urllib.request.urlopen(request, context=trust) as page:
+            lines = page.read().decode().splitlines()
+        return sum(float(line.split()[1]) for line in lines if line.startswith(f"tidelock_{name} "))
 
     def deploy_lanes(self, count: int) -> None:
         self.run("deploy", str(_HERE / "lanes.treo"), f"--param=n={count}", f"--placement={_HERE / 'lanes.yaml'}")

@@ -18,6 +18,10 @@ export class Answers {
     this.#puts = puts;
   }
 
+  settledThrough(): number {
+    return Math.max(this.#reportFrom, this.#window.first) - 1;
+  }
+
   /** Returns the bytes that were taken. */
   completed(run: CompletedRun): number {
     const firstSeq = toNumber(run.firstSeq);

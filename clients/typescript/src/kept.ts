@@ -37,6 +37,7 @@ export function readKeptPuts(session: Session): Promise<(Completed | Refused)[]>
           resolve(outcomes.sort((a, b) => a.seq - b.seq));
         }
       },
+      settledThrough: () => 0,
       onWritable(): void {},
       end(error: TidelockError): void {
         stop();

@@ -1,5 +1,6 @@
 import { type Client, type StatusObject, status } from "@grpc/grpc-js";
 import { type Code, TidelockError } from "./errors.js";
+import { type Fed, Feed } from "./feed.js";
 import type { Call, Servers } from "./servers.js";
 import { type Open, type Opened, type Request, type Response, toError } from "./wire.js";
 
@@ -24,10 +25,9 @@ const FINAL_STATUSES: Partial<Record<status, Code>> = {
 };
 
 /** The session above the link. */
-export interface Listener {
+export interface Listener extends Fed {
   /** A new stream is open, and knows nothing of what was sent on earlier ones. */
   onOpened(opened: Opened): void;
-  onResponse(response: Response): void;
   onWritable(): void;
   /** The link cannot go on. */
   end(error: TidelockError): void;
@@ -57,6 +57,7 @@ export class Link {
   readonly #asked = new Set<string>();
   #open: Open;
   #current: Stream | undefined;
+  #feed: Feed | undefined;
   #copies: string[] = [];
   #everOpened = false;
   #stopped = false;
@@ -79,7 +80,7 @@ export class Link {
     const stream = this.#current;
     if (stream === undefined) return;
     stream.writes++;
-    stream.call.write(request, () => {
+    stream.call.write(this.#feed?.withReport(request) ?? request, () => {
       if (stream.writes-- === MAX_WRITES && stream === this.#current) this.#listener.onWritable();
     });
   }
@@ -92,6 +93,7 @@ export class Link {
   }
 
   tick(expectsAnswers: boolean): void {
+    if (this.#feed?.isReportDue() && this.isWritable()) this.send({});
     const stream = this.#current;
     if (stream !== undefined) {
       if (expectsAnswers || stream.quietTicks >= PING_TICKS) this.#stayedQuiet(stream);
@@ -154,6 +156,23 @@ export class Link {
     stream.call.write({ open: this.#open });
   }
 
+  #switchFeed(feed: Open["feed"]): void {
+    this.#closeFeed();
+    if (!feed?.server) return;
+    this.#feed = Feed.open(this.#servers, { ...this.#open, feed }, this.#listener, () => this.#feedLost());
+    if (this.#feed === undefined) this.#feedLost();
+  }
+
+  #feedLost(): void {
+    this.send({ feedLost: true });
+    this.#closeFeed();
+  }
+
+  #closeFeed(): void {
+    this.#feed?.close();
+    this.#feed = undefined;
+  }
+
   #stayedQuiet(stream: Stream): void {
     stream.quietTicks++;
     if (stream.quietTicks === BRIEF_TICKS && this.#servers.isTroubled(stream.address)) {
@@ -183,6 +202,7 @@ export class Link {
       this.#listener.onOpened(opened);
     }
     if (stream === this.#current) this.#listener.onResponse(response);
+    if (response.feed && stream === this.#current) this.#switchFeed(response.feed);
     if (response.redirect) {
       this.#follow(stream, response.redirect.leader ?? "", response.redirect.fallbacks ?? []);
     } else if (response.error) {
@@ -254,7 +274,10 @@ export class Link {
     if (stream.dropped) return;
     stream.dropped = true;
     this.#streams.delete(stream.address);
-    if (stream === this.#current) this.#current = undefined;
+    if (stream === this.#current) {
+      this.#current = undefined;
+      this.#closeFeed();
+    }
     stream.call.cancel();
     // After a partition, TCP would stay in its back-off for many seconds more.
     if (stream.quietTicks >= SUSPECT_TICKS) this.#servers.broken(stream.address, stream.channel);

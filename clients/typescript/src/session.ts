@@ -53,7 +53,10 @@ export class Session implements Listener {
     this.window = new Window(settings.window);
     this.answers = new Answers(this.window, puts);
     this.#done = new Done(this.window);
-    this.#link = new Link(servers, { port, client: settings.client, resume: settings.resume }, this);
+    const acceptsFeeds = !puts && !settings.keepOutcomes;
+    const { client, resume } = settings;
+    const near = servers.settings.addresses[0] ?? "";
+    this.#link = new Link(servers, { port, client, resume, acceptsFeeds, near }, this);
     this.#link.askNext();
   }
 
@@ -162,6 +165,10 @@ export class Session implements Listener {
       if (!(error instanceof TidelockError)) throw error;
       this.end(error);
     }
+  }
+
+  settledThrough(): number {
+    return this.answers.settledThrough();
   }
 
   onWritable(): void {

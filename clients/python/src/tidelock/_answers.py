@@ -25,6 +25,9 @@ class Answers:
         # Every operation below this is reported.
         self._report_from = 0
 
+    def settled_through(self) -> int:
+        return max(self._report_from, self._window.first) - 1
+
     def completed(self, run: wire.Completed) -> int:
         """Returns the bytes that were taken."""
         operations, settle = self._window.operations, self._window.settle

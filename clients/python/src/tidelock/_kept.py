@@ -41,6 +41,9 @@ class KeptPuts:
         self._request = wire.Request(recall=wire.Recall(first_seq=opened.done + 1, count=self._unanswered))
         self._link.wake()
 
+    def settled_through(self) -> int:
+        return 0
+
     def on_lost(self) -> None:
         """`read` ticks until the end anyway."""
 

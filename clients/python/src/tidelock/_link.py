@@ -5,15 +5,14 @@ and moves only when one of them opens as the leader. Time is counted in ticks of
 held up blames no server.
 """
 
-import asyncio
 from collections.abc import Sequence
 from typing import Protocol
 
-import grpc
-
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code, TidelockError, from_wire
+from tidelock._feed import Feed, Reader
 from tidelock._servers import Servers
+from tidelock._stream import Stream
 from tidelock._ticker import ticks
 
 _BRIEF_TICKS = ticks(0.05)
@@ -26,21 +25,12 @@ _EAGER_SEARCH_TICKS = ticks(2)
 # A port that was open may be missing for a moment while its connector is redeployed, and a new token be late.
 _REJECTED_TICKS = ticks(5)
 
-_FINAL_STATUSES = {
-    grpc.StatusCode.UNAUTHENTICATED: Code.UNAUTHENTICATED,
-    grpc.StatusCode.PERMISSION_DENIED: Code.FORBIDDEN,
-    grpc.StatusCode.INVALID_ARGUMENT: Code.BAD_REQUEST,
-}
 
-
-class Listener(Protocol):
+class Listener(Reader, Protocol):
     """The session above the link."""
 
     def on_opened(self, opened: wire.Opened) -> None:
         """A new stream is open, and knows nothing of what was sent on earlier ones."""
-
-    def on_response(self, response: wire.Response) -> None:
-        """The open stream has answers."""
 
     def on_lost(self) -> None:
         """The open stream has gone, and the link needs ticks to find another."""
@@ -52,62 +42,15 @@ class Listener(Protocol):
         """The link cannot go on."""
 
 
-class _Stream:
-    def __init__(self, link: "Link", servers: Servers, address: str, opening: wire.Open) -> None:
-        token = servers.options.token_for(address)
-        self.address = address
-        self.channel = servers.channel(address)
-        self.quiet_ticks = 0
-        self.dropped = False
-        self.wake = asyncio.Event()
-        self._link = link
-        self._ping_wanted = False
-        self._call = self.channel.call(token)
-        self._tasks = [servers.spawn(self._read()), servers.spawn(self._write(wire.Request(open=opening)))]
-
-    def ping(self) -> None:
-        self._ping_wanted = True
-        self.wake.set()
-
-    def cancel(self) -> None:
-        self.dropped = True
-        self._call.cancel()
-        for task in self._tasks:
-            task.cancel()
-
-    async def _write(self, request: wire.Request | None) -> None:
-        try:
-            while not self.dropped:
-                if request is None:
-                    await self.wake.wait()
-                else:
-                    await self._call.write(request)
-                self.wake.clear()
-                request = self._link.next_request(self)
-                if self._ping_wanted:
-                    self._ping_wanted = False
-                    request = request or wire.Request()
-                    request.ping = True
-        except (grpc.RpcError, grpc.aio.BaseError, asyncio.InvalidStateError):
-            return  # The reading task reports why the stream ended.
-
-    async def _read(self) -> None:
-        try:
-            while not self.dropped and (response := await self._call.read()) is not grpc.aio.EOF:
-                self._link.on_message(self, response)
-            self._link.on_close(self, None, "the server ended the stream")
-        except grpc.aio.AioRpcError as error:
-            self._link.on_close(self, _FINAL_STATUSES.get(error.code()), error.details() or error.code().name)
-
-
 class Link:
     def __init__(self, servers: Servers, opening: wire.Open, listener: Listener) -> None:
         self._servers = servers
         self._opening = opening
         self._opening.reconnects = True
         self._listener = listener
-        self._streams: dict[str, _Stream] = {}
-        self._current: _Stream | None = None
+        self._streams: dict[str, Stream] = {}
+        self._current: Stream | None = None
+        self._feed: Feed | None = None
         # Servers that were asked in this round of the search. Redirects that run in a circle stop at them.
         self._asked: set[str] = set()
         self._copies: list[str] = []
@@ -132,9 +75,13 @@ class Link:
 
     def is_calm(self) -> bool:
         """Whether ticks that expect no answers would do nothing."""
+        if self._feed is not None and self._feed.has_news():
+            return False
         return self._current is not None and self._current.quiet_ticks < _PING_TICKS
 
     def tick(self, expects_answers: bool) -> None:
+        if self._feed is not None:
+            self._feed.tick()
         stream = self._current
         if stream is not None:
             if expects_answers or stream.quiet_ticks >= _PING_TICKS:
@@ -164,10 +111,13 @@ class Link:
         else:
             self._ask_one_of(self._servers.healthiest_first(), turn // 4 if self._copies else turn)
 
-    def next_request(self, stream: _Stream) -> wire.Request | None:
-        return self._listener.next_request() if stream is self._current else None
+    def next_request(self, stream: Stream) -> wire.Request | None:
+        if stream is not self._current:
+            return None
+        request = self._listener.next_request()
+        return request if self._feed is None else self._feed.with_report(request)
 
-    def on_message(self, stream: _Stream, response: wire.Response) -> None:
+    def on_message(self, stream: Stream, response: wire.Response) -> None:
         if stream.dropped:
             return
         opened = stream is not self._current and response.HasField("opened")
@@ -184,12 +134,14 @@ class Link:
             self._listener.on_opened(response.opened)
         if stream is self._current:
             self._listener.on_response(response)
+        if response.HasField("feed") and stream is self._current:
+            self._switch_feed(response.feed)
         if response.HasField("redirect"):
             self._follow(stream, response.redirect)
         elif response.HasField("error"):
             self._rejected(stream, from_wire(response.error))
 
-    def on_close(self, stream: _Stream, final: Code | None, cause: str) -> None:
+    def on_close(self, stream: Stream, final: Code | None, cause: str) -> None:
         if stream.dropped:
             return
         if final is None:
@@ -198,7 +150,13 @@ class Link:
         else:
             self._rejected(stream, TidelockError(final, cause))
 
-    def _stayed_quiet(self, stream: _Stream) -> None:
+    def _switch_feed(self, offer: wire.Feed) -> None:
+        if self._feed is not None:
+            self._feed.close()
+        opening = wire.Open(port=self._opening.port, client=self._opening.client, feed=offer)
+        self._feed = Feed(self._servers, opening, self._listener, self.wake) if offer.server else None
+
+    def _stayed_quiet(self, stream: Stream) -> None:
         stream.quiet_ticks += 1
         if stream.quiet_ticks == _BRIEF_TICKS and self._servers.is_troubled(stream.address):
             # Another session of this connection has already sat out the wait.
@@ -217,12 +175,12 @@ class Link:
             return False
         self._asked.add(address)
         try:
-            self._streams[address] = _Stream(self, self._servers, address, self._opening)
+            self._streams[address] = Stream(self, self._servers, address, self._opening)
         except TidelockError as no_token:
             self._end_unless_passing(address, no_token)
         return True
 
-    def _settle_on(self, stream: _Stream) -> None:
+    def _settle_on(self, stream: Stream) -> None:
         self._drop_all_but(stream)
         self._current = stream
         self._asked.clear()
@@ -235,7 +193,7 @@ class Link:
             self._copies = named
         self._servers.learn(named)
 
-    def _follow(self, stream: _Stream, redirect: wire.Redirect) -> None:
+    def _follow(self, stream: Stream, redirect: wire.Redirect) -> None:
         self._drop(stream)
         self._rejected_since = None
         self._note_copies(redirect.leader, redirect.fallbacks)
@@ -244,7 +202,7 @@ class Link:
         elif self._ask(redirect.leader):
             self._trouble = f"the port's leader, {redirect.leader}, has not answered"
 
-    def _rejected(self, stream: _Stream, error: TidelockError) -> None:
+    def _rejected(self, stream: Stream, error: TidelockError) -> None:
         self._drop(stream)
         self._end_unless_passing(stream.address, error)
 
@@ -259,17 +217,17 @@ class Link:
         elif error.code is not Code.TOO_MANY:
             self._listener.end(error)
 
-    def _broke(self, stream: _Stream, cause: str) -> None:
+    def _broke(self, stream: Stream, cause: str) -> None:
         self._trouble = f"{stream.address}: {cause}"
         self._servers.broken(stream.channel)
         self._drop(stream)
 
-    def _drop_all_but(self, kept: _Stream | None) -> None:
+    def _drop_all_but(self, kept: Stream | None) -> None:
         for stream in list(self._streams.values()):
             if stream is not kept:
                 self._drop(stream)
 
-    def _drop(self, stream: _Stream) -> None:
+    def _drop(self, stream: Stream) -> None:
         if not stream.dropped:
             stream.cancel()
             del self._streams[stream.address]
@@ -279,4 +237,5 @@ class Link:
             self._servers.leave(stream.channel)
             if stream is self._current:
                 self._current = None
+                self._switch_feed(wire.Feed())
                 self._listener.on_lost()

@@ -54,7 +54,9 @@ class Session:
         self._ticks = self._back_off_ticks = self._back_off_until = 0
         self._pacer = Pacer()
         self._flush_due = self._cancel_wanted = self._forget_sent = False
-        self._link = Link(servers, wire.Open(port=port, client=options.client, resume=options.resume), self)
+        opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
+        opening.accepts_feeds = not (puts or options.keep_outcomes)
+        self._link = Link(servers, opening, self)
         # An idle session gets no ticks, so that it costs nothing.
         self._ticking = True
         servers.ticker.add(self._tick)
@@ -177,6 +179,10 @@ class Session:
         except TidelockError as error:
             self.end(error)
         self._deliver()
+
+    def settled_through(self) -> int:
+        with self.lock:
+            return self.answers.settled_through()
 
     def on_lost(self) -> None:
         with self.lock:

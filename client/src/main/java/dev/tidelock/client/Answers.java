@@ -30,6 +30,11 @@ final class Answers {
         this.window = window;
     }
 
+    /** Every operation up to this one has been answered. */
+    long settledThrough() {
+        return Math.max(reportFrom, window.first()) - 1;
+    }
+
     /** Returns the bytes that were taken. */
     long completed(Completed run) {
         long bytes = 0;

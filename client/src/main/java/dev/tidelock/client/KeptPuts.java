@@ -68,6 +68,11 @@ final class KeptPuts implements Link.Listener {
     }
 
     @Override
+    public long settledThrough() {
+        return 0;
+    }
+
+    @Override
     public void onWritable() {}
 
     @Override

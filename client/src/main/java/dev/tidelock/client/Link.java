@@ -1,6 +1,7 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.proto.Feed;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.PortsGrpc;
@@ -35,6 +36,9 @@ final class Link {
 
         void onResponse(Response response);
 
+        /** Every operation up to this one has been answered. */
+        long settledThrough();
+
         void onWritable();
 
         /** The link has stopped for good. */
@@ -65,6 +69,7 @@ final class Link {
 
     private Open open;
     private @Nullable Stream current;
+    private @Nullable FeedStream feed;
     private List<String> copies = List.of();
     private boolean everOpened;
     private boolean stopped;
@@ -91,7 +96,7 @@ final class Link {
 
     void send(Request request) {
         if (current != null) {
-            current.call.sendMessage(request);
+            current.call.sendMessage(feed == null ? request : feed.withReport(request));
         }
     }
 
@@ -104,6 +109,9 @@ final class Link {
     }
 
     void tick(boolean expectsAnswers) {
+        if (feed != null && feed.isReportDue() && isWritable()) {
+            send(Request.getDefaultInstance());
+        }
         Stream stream = current;
         if (stream != null && (expectsAnswers || stream.quietTicks >= PING_TICKS)) {
             stream.quietTicks++;
@@ -141,6 +149,30 @@ final class Link {
     void stop() {
         stopped = true;
         streams().forEach(Stream::drop);
+    }
+
+    private void switchFeed(Feed next) {
+        closeFeed();
+        if (next.getServer().isEmpty()) {
+            return;
+        }
+        if (servers.mayDial(next.getServer(), System.nanoTime())) {
+            feed = new FeedStream(servers, open.toBuilder().setFeed(next).build(), listener, this::feedLost);
+        } else {
+            feedLost();
+        }
+    }
+
+    private void feedLost() {
+        send(Request.newBuilder().setFeedLost(true).build());
+        closeFeed();
+    }
+
+    private void closeFeed() {
+        if (feed != null) {
+            feed.close();
+            feed = null;
+        }
     }
 
     private List<Stream> streams() {
@@ -256,6 +288,9 @@ final class Link {
                 nextLeader = response.getNextLeader();
                 servers.connectAhead(nextLeader);
             }
+            if (response.hasFeed() && current == this) {
+                switchFeed(response.getFeed());
+            }
             if (response.hasRedirect()) {
                 follow(response.getRedirect());
             } else if (response.hasError()) {
@@ -304,6 +339,7 @@ final class Link {
             attempts.remove(address, this);
             if (current == this) {
                 current = null;
+                closeFeed();
             }
             call.cancel("the client has moved on", null);
         }

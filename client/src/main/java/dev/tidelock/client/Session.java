@@ -74,6 +74,8 @@ final class Session implements Link.Listener {
                 .setPort(port)
                 .setClient(options.client())
                 .setResume(resume)
+                .setAcceptsFeeds(!puts && !options.shared())
+                .setNear(servers.options().addresses().get(0))
                 .build();
         link = new Link(servers, open, this);
     }
@@ -215,6 +217,11 @@ final class Session implements Link.Listener {
             end(e);
         }
         answers.deliver();
+    }
+
+    @Override
+    public synchronized long settledThrough() {
+        return answers.settledThrough();
     }
 
     @Override

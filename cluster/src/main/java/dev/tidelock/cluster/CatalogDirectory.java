@@ -3,6 +3,7 @@ package dev.tidelock.cluster;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.shard.Copies;
@@ -72,6 +73,16 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     @Override
     public CompletableFuture<?> news(int shard) {
         return leaders.news(shard);
+    }
+
+    @Override
+    public @Nullable String siteOf(String address) {
+        return view.get().servers().stream()
+                .map(Enrolment::server)
+                .filter(server -> server.address().equals(address))
+                .map(Server::site)
+                .findFirst()
+                .orElse(null);
     }
 
     @Override

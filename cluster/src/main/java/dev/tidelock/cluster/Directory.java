@@ -32,6 +32,11 @@ public interface Directory {
     /** The servers that hold the shard's copies, the preferred leader first. */
     List<Server> copies(int shard);
 
+    /** The site of the server that clients reach at this address; null if there is none. */
+    default @Nullable String siteOf(String address) {
+        return null;
+    }
+
     /** Says that {@link #leader} was wrong or silent, so that the shard's copies are asked who leads. */
     void doubt(int shard);
 

@@ -36,6 +36,7 @@ final class RunningMember implements Member {
     private final Transport transport;
     private final Calls calls;
     private final Copies copies;
+    private final Output output;
     private final Gauges gauges;
     private final WarmUps warmUps;
     private final Steward steward;
@@ -75,6 +76,7 @@ final class RunningMember implements Member {
         Controller controller = new Controller(config, view, calls, leaderCalls);
         Tally tally = new Tally();
         copies = new Copies(transport, replication, view, leaders, tally, controller);
+        output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
@@ -108,6 +110,16 @@ final class RunningMember implements Member {
     @Override
     public @Nullable Leadership leadership(int shard) {
         return copies.host(shard);
+    }
+
+    @Override
+    public @Nullable LocalCopy copy(int shard) {
+        return copies.get(shard);
+    }
+
+    @Override
+    public Output output() {
+        return output;
     }
 
     @Override

@@ -11,4 +11,11 @@ public interface Venue {
     /** Null unless this server leads the shard now. */
     @Nullable
     Leadership leadership(int shard);
+
+    /** Null unless this server has a copy of the shard that has started. */
+    default @Nullable LocalCopy copy(int shard) {
+        return null;
+    }
+
+    Output output();
 }

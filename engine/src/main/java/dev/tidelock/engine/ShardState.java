@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
 public interface ShardState {
@@ -16,6 +17,10 @@ public interface ShardState {
     long installs();
 
     boolean hasPart(long deployment);
+
+    /** Null unless a running part has this client at this output. */
+    @Nullable
+    KeptTakes takes(String connector, String port, String client);
 
     /** Captures the state quickly. The result may be written out by another thread while records are applied. */
     Snapshot snapshot();

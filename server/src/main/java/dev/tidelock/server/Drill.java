@@ -19,6 +19,7 @@ import dev.tidelock.server.api.Network;
 import dev.tidelock.server.grpc.GrpcServer;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.treo.Treo;
 import java.io.IOException;
@@ -81,7 +82,14 @@ final class Drill {
         var metrics = new Metrics(List::of, () -> true);
         try (var mockUp = new MockUp(network.loop(), self, NAME, Treo.compileText(NAME, TREO, Map.of()), PLACEMENT);
                 var door = GrpcServer.start(
-                        address, null, network, gatekeeper(), new Ports(mockUp, metrics), admin, metrics)) {
+                        address,
+                        null,
+                        network,
+                        gatekeeper(),
+                        new Ports(mockUp, metrics),
+                        new Relief(mockUp, metrics),
+                        admin,
+                        metrics)) {
             try {
                 String host = address.getAddress().getHostAddress();
                 practise(ClusterOptions.of(

@@ -16,6 +16,7 @@ import dev.tidelock.server.http.Routes;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.ServerCredentials;
 import java.io.Closeable;
@@ -85,11 +86,13 @@ public final class TidelockServer implements AutoCloseable {
             listeners.register(admin::close);
             var metrics = new Metrics(member::readings, () -> member.health().ready());
             var ports = new Ports(member, metrics);
+            var relief = new Relief(member, metrics);
             var forwarder = new Forwarder(ports, member, network);
             var routes = new Routes(config.advertisedHost(), gatekeeper, forwarder, admin, metrics, member::health);
             listeners.register(listen(
                     config.listen(),
-                    () -> GrpcServer.start(addresses.grpc(), credentials, network, gatekeeper, ports, admin, metrics)));
+                    () -> GrpcServer.start(
+                            addresses.grpc(), credentials, network, gatekeeper, ports, relief, admin, metrics)));
             listeners.register(listen(
                     config.http(),
                     () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));

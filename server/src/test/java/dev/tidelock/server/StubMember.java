@@ -6,6 +6,7 @@ import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Member;
+import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
@@ -70,6 +71,11 @@ final class StubMember implements Member, Directory {
     @Override
     public Directory directory() {
         return this;
+    }
+
+    @Override
+    public Output output() {
+        return new Output(() -> 0);
     }
 
     @Override

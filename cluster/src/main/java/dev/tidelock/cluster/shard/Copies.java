@@ -81,6 +81,11 @@ public final class Copies {
         return running.keySet().stream().filter(shard -> host(shard) != null).collect(Collectors.toSet());
     }
 
+    /** The bytes that this server has logged as a leader. */
+    public long recordBytes() {
+        return context.tally().recordBytes.sum();
+    }
+
     /** See {@link Fitness}. */
     public boolean fit() {
         return fit;

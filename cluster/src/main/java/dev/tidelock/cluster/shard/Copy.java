@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This server's copy of one shard, or of the catalog, from its start until it is closed. */
-public final class Copy {
+public final class Copy implements LocalCopy {
     private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
     private static final Pattern GROUP_ID = Pattern.compile("shard-(0|[1-9][0-9]{0,8})");
 
@@ -43,6 +44,7 @@ public final class Copy {
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
     private final Standby standby = new Standby();
+    private final Feeds feeds = new Feeds(this::position);
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
     private volatile boolean broken;
@@ -52,7 +54,7 @@ public final class Copy {
         this.context = context;
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())
-                : new ShardMachine(shard, new EngineTerms());
+                : new ShardMachine(shard, new EngineTerms(), feeds);
     }
 
     static String groupId(int shard) {
@@ -90,6 +92,25 @@ public final class Copy {
     public @Nullable EngineHost host() {
         EngineHost current = host;
         return current == null || current.ended() ? null : current;
+    }
+
+    @Override
+    public long position() {
+        return group().status().appliedIndex();
+    }
+
+    /** An empty record carries the news like any other. */
+    @Override
+    public void announceCommits() {
+        EngineHost current = host();
+        if (current != null) {
+            group().append(current.term(), new byte[0], _ -> {});
+        }
+    }
+
+    @Override
+    public Runnable feed(Reader reader, Sink sink) {
+        return feeds.open(reader, sink);
     }
 
     /** Null unless this is a copy of the catalog. */

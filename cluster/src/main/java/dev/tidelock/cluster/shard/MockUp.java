@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Venue;
 import dev.tidelock.compiler.Planner;
@@ -32,6 +33,7 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
     private final String name;
     private final Map<Integer, EngineHost> hosts = new HashMap<>();
     private final Map<String, Route> routes = new HashMap<>();
+    private final Output output = new Output(() -> 0);
 
     public MockUp(Loop loop, Server self, String name, Connector connector, List<PlacementRule> rules) {
         this.self = self;
@@ -95,6 +97,11 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
     @Override
     public Directory directory() {
         return this;
+    }
+
+    @Override
+    public Output output() {
+        return output;
     }
 
     @Override

@@ -45,6 +45,7 @@ final class ShardMachine implements StateMachine {
     }
 
     private final Leading leading;
+    private final Feeds feeds;
     private final Map<String, Long> fences = new HashMap<>();
     private ShardState state;
 
@@ -54,8 +55,9 @@ final class ShardMachine implements StateMachine {
     private volatile boolean used;
     private volatile long installs;
 
-    ShardMachine(int shard, Leading leading) {
+    ShardMachine(int shard, Leading leading, Feeds feeds) {
         this.leading = leading;
+        this.feeds = feeds;
         state = CommittedState.empty(shard);
     }
 
@@ -100,6 +102,7 @@ final class ShardMachine implements StateMachine {
             default -> throw new IllegalStateException("a record of kind " + kind + " needs a later release");
         }
         installs = state.installs();
+        feeds.serve(state);
     }
 
     @Override
@@ -120,6 +123,7 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
+        feeds.endAll();
         DataInputStream header = new DataInputStream(snapshot);
         int format = header.readInt();
         if (format < 1 || format > SNAPSHOT_FORMAT) {
@@ -147,6 +151,7 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public synchronized void becameLeader(long term) {
+        feeds.endAll();
         Queue<Turn> turns = new ConcurrentLinkedQueue<>();
         ownTurns = turns;
         leading.began(term, state.lead(term, EngineHost.nowNanos()), fences, turn -> {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.KeptTakes;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A copy's committed state. */
 public final class CommittedState implements ShardState {
@@ -45,6 +47,11 @@ public final class CommittedState implements ShardState {
     @Override
     public boolean hasPart(long deployment) {
         return store.hasPart(deployment);
+    }
+
+    @Override
+    public @Nullable KeptTakes takes(String connector, String port, String client) {
+        return LedgerTakes.find(store, connector, port, client);
     }
 
     @Override

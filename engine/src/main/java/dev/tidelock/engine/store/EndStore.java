@@ -44,6 +44,11 @@ public final class EndStore {
         return requireNonNull(ledgers.get(lane));
     }
 
+    /** False once its client has been erased. */
+    public boolean holds(Ledger ledger) {
+        return ledger.equals(ledgers.get(ledger.lane()));
+    }
+
     public Items items() {
         return items;
     }

@@ -5,6 +5,7 @@ import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Ports;
+import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.ServerCredentials;
 import io.grpc.Codec;
@@ -59,6 +60,7 @@ public final class GrpcServer implements Closeable {
             Network network,
             Gatekeeper gatekeeper,
             Ports ports,
+            Relief relief,
             AdminApi admin,
             Metrics metrics)
             throws IOException {
@@ -70,8 +72,8 @@ public final class GrpcServer implements Closeable {
                         session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
                                 .build(),
                         (call, headers) -> {
-                            var stream =
-                                    new PortStream(call, ports, metrics, new WaitingPuts(budget), buffers, network);
+                            var stream = new PortStream(
+                                    call, ports, relief, metrics, new WaitingPuts(budget), buffers, network);
                             stream.start(() -> gatekeeper.admit(headers.get(AUTHORIZATION)));
                             return stream;
                         })

@@ -4,6 +4,7 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Liveness;
@@ -13,12 +14,16 @@ import dev.tidelock.server.ports.Batch;
 import dev.tidelock.server.ports.PortClient;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.ports.ShardSession;
+import dev.tidelock.server.relief.FeedSession;
+import dev.tidelock.server.relief.ReaderRelief;
+import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Pass;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -39,6 +44,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private final ServerCall<Request, Response> call;
     private final Ports ports;
+    private final Relief relief;
     private final Metrics metrics;
     private final WaitingPuts waitingPuts;
     private final CallBuffers buffers;
@@ -51,6 +57,8 @@ final class PortStream extends ServerCall.Listener<Request> {
     private @Nullable Pass pass;
     private @Nullable PortClient client;
     private @Nullable ShardSession session;
+    private @Nullable ReaderRelief readerRelief;
+    private @Nullable FeedSession feed;
     private @Nullable Future<?> heartbeat;
     private long strideBytes;
     private boolean reconnects;
@@ -63,12 +71,14 @@ final class PortStream extends ServerCall.Listener<Request> {
     PortStream(
             ServerCall<Request, Response> call,
             Ports ports,
+            Relief relief,
             Metrics metrics,
             WaitingPuts waitingPuts,
             CallBuffers buffers,
             Network network) {
         this.call = call;
         this.ports = ports;
+        this.relief = relief;
         this.metrics = metrics;
         this.waitingPuts = waitingPuts;
         this.buffers = buffers;
@@ -96,7 +106,11 @@ final class PortStream extends ServerCall.Listener<Request> {
         try {
             var grants = pass.grants();
             RequestMarshaller.requireWithinLimit(request);
-            if (client == null) {
+            if (feed != null) {
+                throw Failure.BAD_REQUEST.because("a feed takes no requests");
+            } else if (client == null && request.getOpen().hasFeed()) {
+                openFeed(PortClient.admit(request.getOpen(), grants), request.getOpen());
+            } else if (client == null) {
                 open(PortClient.admit(requireOpen(request), grants), request);
             } else if (request.hasOpen()) {
                 throw Failure.BAD_REQUEST.because("only the first request of a stream may have `open`");
@@ -113,6 +127,26 @@ final class PortStream extends ServerCall.Listener<Request> {
             throw Failure.BAD_REQUEST.because("the first request of a stream must have `open`");
         }
         return request.getOpen();
+    }
+
+    private void openFeed(PortClient admitted, Open open) {
+        admitted.require(Operation.TAKE);
+        feed = relief.feed(admitted, open.getFeed(), thread, this::sendFed);
+        if (feed == null) {
+            send(FeedSession.END);
+        } else {
+            call.request(1);
+        }
+    }
+
+    /** A feed has no requests at which to check its token. */
+    private void sendFed(Response response) {
+        try {
+            var _ = Objects.requireNonNull(pass).grants();
+            send(response);
+        } catch (ApiException e) {
+            fail(e);
+        }
     }
 
     private void open(PortClient admitted, Request request) {
@@ -138,7 +172,11 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (ending) {
             return;
         }
-        session = ports.open(admitted, route, thread, this::send);
+        Open open = first.request().getOpen();
+        if (route.operation() == Operation.TAKE && open.getAcceptsFeeds()) {
+            readerRelief = relief.relieve(route.shard(), open.getNear(), thread, this::send);
+        }
+        session = ports.open(admitted, route, thread, readerRelief == null ? this::send : readerRelief::answer);
         if (session == null) {
             send(Response.newBuilder()
                     .setRedirect(ports.redirect(route.shard()))
@@ -150,6 +188,9 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     private void serve(ShardSession shard, Batch batch) {
+        if (readerRelief != null) {
+            readerRelief.hear(batch.request());
+        }
         boolean ping = batch.request().getPing();
         if (ping || !batch.isEmpty()) {
             shard.submit(batch);
@@ -241,6 +282,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     @Override
     public void onReady() {
         while (!ended && !unsent.isEmpty() && call.isReady() && mayEncode(unsent.element())) {
+            relief.sent(unsent.element());
             call.sendMessage(unsent.remove());
         }
         if (ended || !unsent.isEmpty()) {
@@ -249,6 +291,8 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (ending) {
             ended = true;
             call.close(Status.OK, new Metadata());
+        } else if (feed != null) {
+            feed.onDrained();
         } else if (awaitingReader) {
             readNext();
         } else if (awaitingMemory && waitingPuts.hasRoom()) {
@@ -302,6 +346,12 @@ final class PortStream extends ServerCall.Listener<Request> {
         ending = true;
         waitingPuts.releaseUpTo(Long.MAX_VALUE);
         stopHeartbeat();
+        if (feed != null) {
+            feed.close();
+        }
+        if (readerRelief != null) {
+            readerRelief.close();
+        }
         if (session == null) {
             return;
         }

@@ -29,6 +29,13 @@ public final class Metrics {
     private final Counter redirects = counter("redirects", "Streams that were sent to another server.");
     private final Counter pauses = counter("stream_pauses", "Times that a stream was left unread.", "cause");
     private final Counter shed = counter("streams_shed", "Stalled gRPC streams that were ended to free their buffers.");
+    private final Counter feedLapses = counter("feed_lapses", "Times that a follower fell behind in feeding a reader.");
+    private final Gauge feeds = Gauge.builder()
+            .name(PREFIX + "feeds")
+            .help("Readers that this leader has passed to a follower.")
+            .withoutExemplars()
+            .register(registry);
+    private final Counter sentBytes = counter("stream_sent_bytes", "Bytes of responses to gRPC streams on ports.");
     private final Gauge streams = Gauge.builder()
             .name(PREFIX + "streams")
             .help("Open gRPC streams to ports.")
@@ -93,6 +100,18 @@ public final class Metrics {
 
     public void streamShed() {
         shed.inc();
+    }
+
+    public void sentToStream(int bytes) {
+        sentBytes.inc(bytes);
+    }
+
+    public void feedsOffered(int more) {
+        feeds.inc(more);
+    }
+
+    public void feedLapsed() {
+        feedLapses.inc();
     }
 
     public void streamOpened() {

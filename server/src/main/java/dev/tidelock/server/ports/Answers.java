@@ -1,6 +1,5 @@
 package dev.tidelock.server.ports;
 
-import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Response;
@@ -20,14 +19,6 @@ import org.jspecify.annotations.Nullable;
  * thread, and only collects references: a network thread encodes them.
  */
 final class Answers implements Caller {
-    /** With one largest value on top, a response stays under the 4 MiB that gRPC clients accept by default. */
-    static final int RESPONSE_BYTES = 1 << 20;
-
-    private static final int BYTES_PER_ANSWER = 32;
-
-    /** From this size on, a response's cost is in its bytes, and waiting for more saves nothing. */
-    private static final int GATHERED_BYTES = 64 << 10;
-
     /** A reader's answers wait only while it has this many takes left for each of them. */
     private static final int SPARE_TAKES_PER_ANSWER = 4;
 
@@ -35,11 +26,11 @@ final class Answers implements Caller {
     private final Metrics.Outcomes outcomes;
     private final List<String> fallbacks;
     private final Consumer<Response> sink;
+    private final Runs runs = new Runs();
     private final Runnable flush = this::flush;
 
     private Response.@Nullable Builder response;
     private int responseBytes;
-    private Completed.@Nullable Builder run;
     private boolean flushDue;
     private boolean gathering;
     private boolean urgent;
@@ -96,23 +87,7 @@ final class Answers implements Caller {
         Response.Builder current = value == null ? urgentResponse(0) : response(value.size());
         gatheredTakes++;
         lastAnswered = seq;
-        boolean opaque = value != null && value.opaque();
-        Completed.Builder open = run;
-        if (open == null
-                || seq != open.getFirstSeq() + open.getStepsCount()
-                || negotiated != open.getNegotiated()
-                || opaque != open.getOpaque()) {
-            endRun(current);
-            open = Completed.newBuilder()
-                    .setFirstSeq(seq)
-                    .setNegotiated(negotiated)
-                    .setOpaque(opaque);
-            run = open;
-        }
-        open.addSteps(step);
-        if (value != null) {
-            open.addValues(value.bytes());
-        }
+        runs.add(current, seq, step, negotiated, value);
         if (timedSeq != 0 && seq >= timedSeq) {
             outcomes.waitSeconds().observe((System.nanoTime() - timedSinceNanos) / 1e9);
             timedSeq = 0;
@@ -174,26 +149,18 @@ final class Answers implements Caller {
 
     /** The response being gathered, which has room for an answer of that size. */
     private Response.Builder response(int bytes) {
-        if (responseBytes > RESPONSE_BYTES) {
+        if (responseBytes > Runs.RESPONSE_BYTES) {
             send();
         }
         if (!flushDue) {
             flushDue = true;
             leadership.afterBatch(flush);
         }
-        responseBytes += bytes + BYTES_PER_ANSWER;
+        responseBytes += bytes + Runs.BYTES_PER_ANSWER;
         if (response == null) {
             response = Response.newBuilder();
         }
         return response;
-    }
-
-    private void endRun(Response.Builder current) {
-        if (run != null) {
-            outcomes.completed().inc(run.getStepsCount());
-            current.addCompleted(run);
-            run = null;
-        }
     }
 
     private void flush() {
@@ -212,7 +179,7 @@ final class Answers implements Caller {
     /** A message costs far more than an item, so a reader in full flow gets fewer and larger ones. */
     private boolean mayGather() {
         return !urgent
-                && responseBytes < GATHERED_BYTES
+                && responseBytes < Runs.GATHERED_BYTES
                 && lastTakeAsked - lastAnswered >= (long) SPARE_TAKES_PER_ANSWER * gatheredTakes
                 && System.nanoTime() - sentAtNanos < leadership.gatheringNanos();
     }
@@ -222,7 +189,8 @@ final class Answers implements Caller {
         if (gathered == null) {
             return;
         }
-        endRun(gathered);
+        runs.end(gathered);
+        outcomes.completed().inc(gatheredTakes);
         if (doneReported < doneSaved) {
             doneReported = doneSaved;
             gathered.setDoneSaved(doneSaved);

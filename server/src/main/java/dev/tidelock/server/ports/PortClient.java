@@ -52,7 +52,7 @@ public record PortClient(
         return grants.allowsEither(address);
     }
 
-    void require(Operation operation) {
+    public void require(Operation operation) {
         if (operation == Operation.PUT ? !mayPut : !mayTake) {
             String verb = operation == Operation.PUT ? "put to" : "take from";
             throw Failure.FORBIDDEN.because("the token may not " + verb + " '" + address() + "'");

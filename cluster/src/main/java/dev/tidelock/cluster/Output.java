@@ -1,0 +1,53 @@
+package dev.tidelock.cluster;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+
+/** The bulk of what this server sends: responses to gRPC clients, and records to followers. Any thread may call it. */
+public final class Output {
+    private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int FOLLOWERS = 2;
+
+    private final LongSupplier recordBytes;
+    private final LongAdder clientBytes = new LongAdder();
+    private volatile long sampledAtNanos = System.nanoTime();
+    private volatile long bytesPerSecond;
+    private long sampledBytes;
+
+    /** {@code recordBytes} gives the total that this server has logged as a leader. */
+    public Output(LongSupplier recordBytes) {
+        this.recordBytes = recordBytes;
+    }
+
+    public void sentToClient(int bytes) {
+        clientBytes.add(bytes);
+        sampleIfDue();
+    }
+
+    public long clientBytes() {
+        return clientBytes.sum();
+    }
+
+    public long bytesPerSecond() {
+        sampleIfDue();
+        return bytesPerSecond;
+    }
+
+    /** Sampling as it goes spares an idle server a timer. */
+    private void sampleIfDue() {
+        if (System.nanoTime() - sampledAtNanos >= SAMPLE_NANOS) {
+            sample();
+        }
+    }
+
+    private synchronized void sample() {
+        long elapsedNanos = System.nanoTime() - sampledAtNanos;
+        if (elapsedNanos >= SAMPLE_NANOS) {
+            long bytes = clientBytes.sum() + FOLLOWERS * recordBytes.getAsLong();
+            bytesPerSecond = (long) ((bytes - sampledBytes) * 1e9 / elapsedNanos);
+            sampledBytes = bytes;
+            sampledAtNanos += elapsedNanos;
+        }
+    }
+}

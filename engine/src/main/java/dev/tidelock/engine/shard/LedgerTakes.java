@@ -1,0 +1,49 @@
+package dev.tidelock.engine.shard;
+
+import dev.tidelock.engine.KeptTakes;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.store.Store;
+import dev.tidelock.engine.turn.Journal;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one ledger. It is bound to the object, so it never passes on to a later client or part of the same name. */
+record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger) implements KeptTakes {
+    static @Nullable KeptTakes find(Store store, String connector, String port, String client) {
+        return store.parts().stream()
+                .filter(part ->
+                        part.stage() == Stage.RUNNING && part.part().connector().equals(connector))
+                .flatMap(part -> part.ends().stream()
+                        .filter(end -> end.end().kind() == End.Kind.TAKE
+                                && end.end().name().equals(port))
+                        .flatMap(end -> end.ledgers().stream()
+                                .filter(ledger -> ledger.client().equals(client))
+                                .map(ledger -> new LedgerTakes(store, part, end, ledger))))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public boolean exists() {
+        long deployment = part.part().deployment();
+        return store.hasPart(deployment) && store.part(deployment).equals(part) && port.holds(ledger);
+    }
+
+    @Override
+    public long read(long seq, Sink sink) {
+        long next = Math.max(seq, ledger.done() + 1);
+        for (; next < ledger.nextSeq() && sink.hasRoom(); next++) {
+            Effect.Use outcome = ledger.outcome(next);
+            Value value = outcome.value();
+            if (outcome.refusal() == null && value != null) {
+                sink.completed(next, outcome.step(), Journal.isNegotiated(outcome.step()), value);
+            }
+        }
+        return next;
+    }
+}

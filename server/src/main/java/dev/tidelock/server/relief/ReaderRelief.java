@@ -1,0 +1,200 @@
+package dev.tidelock.server.relief;
+
+import dev.tidelock.client.proto.Feed;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Takes;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a leader's answers and one reader that accepts feeds. It offers a feed when that pays, and ends it when
+ * it does not, or does not work. It belongs to the stream's thread.
+ */
+public final class ReaderRelief {
+    static final long TICK_MILLIS = 20;
+
+    /** A follower hears of a commit with the next record. After so long without an answer, none is likely to come. */
+    private static final long LULL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** How long a feed has to catch up, which at first includes a handshake. Meanwhile each item is sent twice. */
+    private static final long TRIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+    /** A feed that falls behind so often, with no steady spell between, delays its reader too much. */
+    private static final int MOST_LAPSES = 3;
+
+    private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(16);
+
+    /** What one reader's relief needs of its server. */
+    interface Surroundings {
+        long nowNanos();
+
+        /** Reserves a follower, and has {@link #tick} called until {@link #giveBack}. Null if there is none. */
+        @Nullable
+        Feed reserve(long firstSeq, long bytesPerSecond);
+
+        void giveBack(boolean failed);
+
+        void announceCommits();
+
+        void lapsed();
+    }
+
+    private final Surroundings surroundings;
+    private final Consumer<Response> reader;
+    private final Demand demand;
+
+    /** Null while there is no feed. */
+    private @Nullable Unconfirmed unconfirmed;
+
+    private long firstNewSeq;
+    private long firstFedSeq;
+    private long troubledAtNanos;
+    private int lapses;
+    private long restNanos = FIRST_REST_NANOS;
+    private long restEndsNanos;
+    private long answeredAtNanos;
+    private boolean announced;
+    private boolean closed;
+    // A saved `done` may be riding on a response that is never sent.
+    private long doneAsked;
+    private long doneAwaited;
+    private long doneSaved;
+    private long doneReported;
+
+    ReaderRelief(Surroundings surroundings, long leastBytesPerSecond, Consumer<Response> reader) {
+        this.surroundings = surroundings;
+        this.reader = reader;
+        restEndsNanos = surroundings.nowNanos();
+        demand = new Demand(leastBytesPerSecond, restEndsNanos);
+    }
+
+    /** Sees each of the reader's requests before the shard does. */
+    public void hear(Request request) {
+        long nowNanos = surroundings.nowNanos();
+        long firstAsked = Long.MAX_VALUE;
+        for (Takes run : request.getTakesList()) {
+            demand.asked(run.getFirstSeq(), run.getFirstSeq() + run.getCount() - 1);
+            firstAsked = Math.min(firstAsked, run.getFirstSeq());
+        }
+        doneAsked = Math.max(doneAsked, request.getDone());
+        doneAwaited = request.getPing() ? doneAsked : doneAwaited;
+        Unconfirmed fed = unconfirmed;
+        if (fed != null) {
+            fed.confirm(request.getReceived(), nowNanos);
+            if (request.getFeedLost()) {
+                endFeed(true, nowNanos);
+            } else if (request.hasRecall() || firstAsked <= fed.received()) {
+                // It wants again what it has confirmed, and no feed goes back.
+                endFeed(false, nowNanos);
+            }
+        }
+        reportAwaitedDone();
+    }
+
+    /** Takes each of the shard's responses. */
+    public void answer(Response response) {
+        long nowNanos = surroundings.nowNanos();
+        Completions completions = Completions.of(response);
+        demand.answered(completions);
+        doneSaved = Math.max(doneSaved, response.getDoneSaved());
+        if (response.hasOpened()) {
+            firstNewSeq = response.getOpened().getNextSeq();
+        }
+        Unconfirmed fed = unconfirmed;
+        if (fed != null && (response.getNotCompletedCount() > 0 || response.hasError())) {
+            // These must not overtake the items before them.
+            fed.release();
+            send(response);
+        } else if (fed != null && completions.count() > 0 && completions.firstSeq() >= firstFedSeq) {
+            answeredAtNanos = nowNanos;
+            announced = false;
+            fed.add(response, completions.lastSeq(), nowNanos);
+            reportAwaitedDone();
+        } else {
+            send(response);
+        }
+        if (fed == null && completions.count() > 0) {
+            considerFeed(nowNanos);
+        }
+    }
+
+    /** The stream has ended. */
+    public void close() {
+        closed = true;
+        if (unconfirmed != null) {
+            unconfirmed = null;
+            surroundings.giveBack(false);
+        }
+    }
+
+    void tick() {
+        Unconfirmed fed = unconfirmed;
+        if (fed == null) {
+            return;
+        }
+        long nowNanos = surroundings.nowNanos();
+        if (fed.isWithholding() && nowNanos - troubledAtNanos >= STEADY_NANOS) {
+            lapses = 0;
+            restNanos = FIRST_REST_NANOS;
+        }
+        if (fed.expire(nowNanos)) {
+            lapses++;
+            troubledAtNanos = nowNanos;
+            surroundings.lapsed();
+        }
+        if (lapses >= MOST_LAPSES || (!fed.isWithholding() && nowNanos - troubledAtNanos >= TRIAL_NANOS)) {
+            endFeed(true, nowNanos);
+        } else if (!demand.isHigh(nowNanos)) {
+            endFeed(false, nowNanos);
+        } else if (!announced && !fed.isEmpty() && nowNanos - answeredAtNanos >= LULL_NANOS) {
+            announced = true;
+            surroundings.announceCommits();
+        }
+    }
+
+    private void considerFeed(long nowNanos) {
+        // A reader that is still reading kept outcomes would be fed items that it has not asked for yet.
+        if (closed || !demand.isHigh(nowNanos) || nowNanos < restEndsNanos || demand.lastAnswered() < firstNewSeq) {
+            return;
+        }
+        firstFedSeq = demand.lastAnswered() + 1;
+        Feed feed = surroundings.reserve(firstFedSeq, demand.bytesPerSecond());
+        if (feed == null) {
+            restEndsNanos = nowNanos + LONGEST_REST_NANOS;
+            return;
+        }
+        unconfirmed = new Unconfirmed(this::send);
+        troubledAtNanos = nowNanos;
+        lapses = 0;
+        send(Response.newBuilder().setFeed(feed).build());
+    }
+
+    private void endFeed(boolean failed, long nowNanos) {
+        Unconfirmed fed = unconfirmed;
+        if (fed == null) {
+            return;
+        }
+        unconfirmed = null;
+        surroundings.giveBack(failed);
+        restEndsNanos = nowNanos + restNanos;
+        restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
+        fed.release();
+        send(Response.newBuilder().setFeed(Feed.getDefaultInstance()).build());
+    }
+
+    private void reportAwaitedDone() {
+        if (doneReported < doneAwaited && doneReported < doneSaved) {
+            send(Response.getDefaultInstance());
+        }
+    }
+
+    private void send(Response response) {
+        boolean owesDone = Math.max(doneReported, response.getDoneSaved()) < doneSaved;
+        doneReported = doneSaved;
+        reader.accept(owesDone ? response.toBuilder().setDoneSaved(doneSaved).build() : response);
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tidelock.server.relief;
+
+import dev.tidelock.client.proto.Response;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The answers that a reader with a feed has not confirmed. While the feed keeps up they are withheld, and otherwise sent
+ * as well. So each is either confirmed or sent, whatever becomes of the follower.
+ */
+final class Unconfirmed {
+    /** It covers the next record, a trailing follower, gathering, three trips and the reader's 50 ms between reports. */
+    static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(175);
+
+    private static final long KEEPING_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private record Answer(long lastSeq, long atNanos) {}
+
+    private final Consumer<Response> reader;
+    private final ArrayDeque<Answer> answers = new ArrayDeque<>();
+
+    /** The responses of the newest answers. Their values are ones that the shard keeps anyway. */
+    private final ArrayDeque<Response> withheld = new ArrayDeque<>();
+
+    private long received;
+    private boolean withholding;
+
+    Unconfirmed(Consumer<Response> reader) {
+        this.reader = reader;
+    }
+
+    boolean isWithholding() {
+        return withholding;
+    }
+
+    boolean isEmpty() {
+        return answers.isEmpty();
+    }
+
+    long received() {
+        return received;
+    }
+
+    void add(Response response, long lastSeq, long nowNanos) {
+        answers.add(new Answer(lastSeq, nowNanos));
+        if (withholding) {
+            withheld.add(response);
+        } else {
+            reader.accept(response);
+        }
+        // The follower may have been quicker.
+        confirm(received, nowNanos);
+    }
+
+    void confirm(long seq, long nowNanos) {
+        received = Math.max(received, seq);
+        while (!answers.isEmpty() && answers.element().lastSeq() <= received) {
+            withholding |= nowNanos - answers.remove().atNanos() < KEEPING_UP_NANOS;
+            if (withheld.size() > answers.size()) {
+                withheld.remove();
+            }
+        }
+    }
+
+    /** Returns whether the feed has just fallen behind. */
+    boolean expire(long nowNanos) {
+        boolean lapsed = false;
+        while (!answers.isEmpty() && nowNanos - answers.element().atNanos() >= PATIENCE_NANOS) {
+            lapsed |= withholding;
+            withholding = false;
+            release();
+            answers.poll();
+        }
+        return lapsed;
+    }
+
+    void release() {
+        while (!withheld.isEmpty()) {
+            reader.accept(withheld.remove());
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package dev.tidelock.server.relief;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.Completed;
+import dev.tidelock.client.proto.Feed;
+import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Takes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** One reader's stream at its leader, on a made-up clock. An item is answered every 10 ms. */
+class ReaderReliefTest implements ReaderRelief.Surroundings {
+    private static final int THRESHOLD = 100_000;
+    private static final int HEAVY = 4_000;
+    private static final int SILENT = -1;
+
+    private final List<Response> sent = new ArrayList<>();
+    private final Map<Long, Long> answeredAtMillis = new HashMap<>();
+    private final Map<Long, Long> reachedAtMillis = new HashMap<>();
+    private final List<Long> offeredAtMillis = new ArrayList<>();
+    private long nowMillis;
+    private final ReaderRelief relief = new ReaderRelief(this, THRESHOLD, this::send);
+    private long stock = 1_000;
+    private long asked;
+    private long answered;
+    private boolean reserved;
+    private int announcements;
+
+    @Test
+    void aHeavyReaderHearsNothingFromTheLeaderOnceItsFeedKeepsUp() {
+        flow(1_000, HEAVY, 30);
+        sent.clear();
+        flow(10_000, HEAVY, 30);
+        assertThat(sent).isEmpty();
+        assertThat(offeredAtMillis).hasSize(1);
+    }
+
+    @Test
+    void aFeedBeginsAtTheThresholdAndEndsAtHalfOfIt() {
+        flow(5_000, 900, 30);
+        assertThat(offeredAtMillis).isEmpty();
+        flow(3_000, 1_100, 30);
+        flow(5_000, 600, 30);
+        assertThat(reserved).isTrue();
+        assertThat(offeredAtMillis).hasSize(1);
+        flow(3_000, 400, 30);
+        assertThat(reserved).isFalse();
+        assertEachItemReachedWithin(100);
+    }
+
+    @Test
+    void aReaderThatWaitsForEachItemIsNotFed() {
+        stock = 2;
+        flow(5_000, HEAVY, 30);
+        assertThat(offeredAtMillis).isEmpty();
+    }
+
+    @Test
+    void aReaderIsNotFedWhileItReadsKeptOutcomes() {
+        relief.answer(Response.newBuilder()
+                .setOpened(Opened.newBuilder().setNextSeq(301))
+                .build());
+        flow(4_000, HEAVY, 30);
+        assertThat(offeredAtMillis).singleElement().matches(millis -> millis > 3_000);
+    }
+
+    @Test
+    void aSilentFollowerDelaysOnlyTheFirstItemsAndIsTriedEverLessOften() {
+        flow(1_000, HEAVY, 30);
+        flow(60_000, HEAVY, SILENT);
+        assertEachItemReachedWithin(200);
+        assertThat(LongStream.rangeClosed(1, answered).filter(seq -> delayMillis(seq) > 100))
+                .hasSizeLessThan(20);
+        assertThat(offeredAtMillis).hasSizeBetween(3, 10);
+    }
+
+    @Test
+    void aLostFeedIsMadeUpForAtOnce() {
+        flow(1_000, HEAVY, 30);
+        relief.hear(Request.newBuilder().setFeedLost(true).build());
+        assertThat(reachedAtMillis).hasSize((int) answered);
+        assertThat(reserved).isFalse();
+    }
+
+    @Test
+    void noItemIsLateWhateverTheFollowerDoes() {
+        var random = new Random(1);
+        for (int spell = 0; spell < 2_000; spell++) {
+            flow(10 * random.nextInt(80), HEAVY, random.nextInt(4) == 0 ? SILENT : 10 * random.nextInt(20));
+        }
+        flow(300, HEAVY, SILENT);
+        assertEachItemReachedWithin(200);
+        assertThat(offeredAtMillis).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    void aRefusalDoesNotOvertakeWithheldItems() {
+        flow(1_000, HEAVY, 30);
+        sent.clear();
+        relief.answer(Response.newBuilder()
+                .addNotCompleted(NotCompleted.newBuilder().setSeq(answered + 1).setRefused("timeout"))
+                .build());
+        assertThat(sent).hasSizeGreaterThan(1);
+        assertThat(sent.getLast().getNotCompletedCount()).isOne();
+        assertThat(reachedAtMillis).hasSize((int) answered);
+    }
+
+    @Test
+    void aRepeatOfAConfirmedTakeIsAnswered() {
+        flow(1_000, HEAVY, 30);
+        relief.hear(takes(answered - 20, 1));
+        relief.answer(item(answered - 20, HEAVY).build());
+        assertThat(sent.getLast().getCompleted(0).getFirstSeq()).isEqualTo(answered - 20);
+    }
+
+    @Test
+    void aSavedDoneOnAWithheldResponseStillAnswersAPing() {
+        flow(1_000, HEAVY, 30);
+        sent.clear();
+        relief.hear(Request.newBuilder().setDone(50).build());
+        relief.answer(item(++answered, HEAVY).setDoneSaved(50).build());
+        assertThat(sent).isEmpty();
+        relief.hear(Request.newBuilder().setDone(60).setPing(true).build());
+        relief.answer(item(++answered, HEAVY).setDoneSaved(60).build());
+        assertThat(sent).extracting(Response::getDoneSaved).containsExactly(50L, 60L);
+        assertThat(sent).allMatch(response -> response.getCompletedCount() == 0);
+    }
+
+    @Test
+    void followersAreToldOnceOfTheLastCommitBeforeALull() {
+        flow(1_000, HEAVY, 30);
+        assertThat(announcements).isZero();
+        for (int tick = 0; tick < 4; tick++) {
+            nowMillis += ReaderRelief.TICK_MILLIS;
+            relief.tick();
+        }
+        assertThat(announcements).isOne();
+    }
+
+    private void flow(int millis, int itemBytes, int feedLagMillis) {
+        for (long end = nowMillis + millis; nowMillis < end; ) {
+            nowMillis += 10;
+            if (asked - answered <= stock / 2) {
+                relief.hear(takes(asked + 1, stock - (asked - answered)));
+                asked = answered + stock;
+            }
+            answeredAtMillis.put(++answered, nowMillis);
+            relief.answer(item(answered, itemBytes).build());
+            if (reserved && feedLagMillis != SILENT && nowMillis % 50 == 0) {
+                long received = Math.max(0, answered - feedLagMillis / 10);
+                for (long seq = received; seq > Math.max(0, received - 100); seq--) {
+                    reachedAtMillis.putIfAbsent(seq, nowMillis);
+                }
+                relief.hear(Request.newBuilder().setReceived(received).build());
+            }
+            if (nowMillis % ReaderRelief.TICK_MILLIS == 0) {
+                relief.tick();
+            }
+        }
+    }
+
+    private void assertEachItemReachedWithin(long millis) {
+        assertThat(LongStream.rangeClosed(1, answered).filter(seq -> delayMillis(seq) > millis))
+                .isEmpty();
+    }
+
+    private long delayMillis(long seq) {
+        return reachedAtMillis.getOrDefault(seq, nowMillis) - answeredAtMillis.getOrDefault(seq, 0L);
+    }
+
+    private void send(Response response) {
+        sent.add(response);
+        response.getCompletedList().forEach(run -> reachedAtMillis.putIfAbsent(run.getFirstSeq(), nowMillis));
+    }
+
+    private static Request takes(long firstSeq, long count) {
+        return Request.newBuilder()
+                .addTakes(Takes.newBuilder().setFirstSeq(firstSeq).setCount((int) count))
+                .build();
+    }
+
+    private static Response.Builder item(long seq, int bytes) {
+        return Response.newBuilder()
+                .addCompleted(Completed.newBuilder()
+                        .setFirstSeq(seq)
+                        .addSteps(seq)
+                        .addValues(ByteString.copyFrom(new byte[bytes])));
+    }
+
+    @Override
+    public long nowNanos() {
+        return nowMillis * 1_000_000;
+    }
+
+    @Override
+    public Feed reserve(long firstSeq, long bytesPerSecond) {
+        assertThat(reserved).isFalse();
+        reserved = true;
+        offeredAtMillis.add(nowMillis);
+        return Feed.newBuilder().setServer("follower:1").setFirstSeq(firstSeq).build();
+    }
+
+    @Override
+    public void giveBack(boolean failed) {
+        assertThat(reserved).isTrue();
+        reserved = false;
+    }
+
+    @Override
+    public void announceCommits() {
+        announcements++;
+    }
+
+    @Override
+    public void lapsed() {}
+}
