@@ -22,6 +22,9 @@ public final class BenchOptions {
     Long seed;
 
     @Nullable
+    Duration reshuffle;
+
+    @Nullable
     Path history;
 
     int part = 1;
@@ -68,6 +71,13 @@ public final class BenchOptions {
     /** Picks the hot connectors, the arrival times and the fields. The default is a new one for each run. */
     public BenchOptions seed(@Nullable Long seed) {
         this.seed = seed;
+        return this;
+    }
+
+    /** How often to draw the hot connectors afresh, counted from the start of the warm-up. The default is never. */
+    public BenchOptions reshuffle(@Nullable Duration reshuffle) {
+        require(reshuffle == null || reshuffle.toSeconds() > 0, "--reshuffle must be at least 1s");
+        this.reshuffle = reshuffle;
         return this;
     }
 

@@ -21,6 +21,12 @@ record Burst(long onNanos, long offNanos) {
         return cycleStart + (isOn(nanos) ? onNanos : onNanos + offNanos);
     }
 
+    /** How long the entry has been active by then. */
+    long activeBy(long nanos) {
+        long cycle = onNanos + offNanos;
+        return pauses() ? nanos / cycle * onNanos + Math.min(nanos % cycle, onNanos) : nanos;
+    }
+
     /** The time at which the entry has been active for this long. */
     long after(long activeNanos) {
         return pauses() ? activeNanos / onNanos * (onNanos + offNanos) + activeNanos % onNanos : activeNanos;

@@ -21,7 +21,7 @@ final class Cast {
      * One client.
      *
      * @param number its place in the cast
-     * @param putsPerSecond 0 unless it is an open-loop writer
+     * @param putsPerSecond its mean over the run; 0 unless it is an open-loop writer
      */
     record Member(int number, int entryIndex, Entry entry, Port port, double putsPerSecond, String site) {
         boolean writes() {
@@ -29,19 +29,35 @@ final class Cast {
         }
     }
 
+    /** One entry's shares, from one reshuffle to the next. */
+    private record Draw(long number, Map<Port, Double> shares) {}
+
+    /** A writer's mean rate only sizes and divides the work, so a long run's is taken from this many draws. */
+    private static final int DRAWS_AVERAGED = 64;
+
     private final List<Member> members = new ArrayList<>();
     private final List<String> sites;
+    private final double rate;
+    private final long seed;
+    private final Map<Integer, Draw> latestDraws = new HashMap<>();
 
-    Cast(Workload workload, double rate, long seed, List<String> sites) {
+    /** The hot connectors are drawn {@code draws} times in the run. */
+    Cast(Workload workload, double rate, long seed, List<String> sites, long draws) {
         this.sites = sites;
+        this.rate = rate;
+        this.seed = seed;
         List<String> connectors = List.copyOf(workload.deployments().keySet());
         Map<String, Integer> connectorIndex = new HashMap<>();
         connectors.forEach(name -> connectorIndex.put(name, connectorIndex.size()));
         for (int entryIndex = 0; entryIndex < workload.load().size(); entryIndex++) {
             Entry entry = workload.load().get(entryIndex);
-            Map<Port, Double> shares = shares(entry, seed);
+            Map<Port, Double> shares = new HashMap<>();
+            long averaged = Math.min(draws, DRAWS_AVERAGED);
+            for (long draw = 0; draw < averaged; draw++) {
+                shares(entry, draw).forEach((port, share) -> shares.merge(port, share / averaged, Double::sum));
+            }
             for (Port port : entry.ports()) {
-                double each = rate * entry.share() * shares.getOrDefault(port, 0.0) / entry.clients();
+                double each = rateOfEach(entry, port, shares);
                 for (int i = 0; i < entry.clients(); i++) {
                     // Keeping a connector's clients at one site lets one process see all of its items.
                     int turn = connectors.size() >= sites.size()
@@ -56,6 +72,19 @@ final class Cast {
 
     List<Member> members() {
         return members;
+    }
+
+    /** An open-loop writer's rate after that many reshuffles. Any thread. */
+    synchronized double putsPerSecond(Member member, long draw) {
+        Draw drawn = latestDraws.compute(
+                member.entryIndex(),
+                (_, last) ->
+                        last != null && last.number() == draw ? last : new Draw(draw, shares(member.entry(), draw)));
+        return rateOfEach(member.entry(), member.port(), drawn.shares());
+    }
+
+    private double rateOfEach(Entry entry, Port port, Map<Port, Double> shares) {
+        return rate * entry.share() * shares.getOrDefault(port, 0.0) / entry.clients();
     }
 
     /** The clients of one process. Processes get whole connectors, of about equal load, if there are enough. */
@@ -105,14 +134,14 @@ final class Cast {
     }
 
     /** Entries that match the same connectors find the same ones hot. */
-    private static Map<Port, Double> shares(Entry entry, long seed) {
+    private Map<Port, Double> shares(Entry entry, long draw) {
         Map<String, List<Port>> byConnector = entry.ports().stream()
                 .collect(Collectors.groupingBy(Port::connector, LinkedHashMap::new, Collectors.toList()));
         List<List<Port>> ranked = new ArrayList<>(
                 byConnector.size() > 1 && entry.zipf() > 0
                         ? byConnector.values()
                         : entry.ports().stream().map(List::of).toList());
-        Collections.shuffle(ranked, new SplittableRandom(seed));
+        Collections.shuffle(ranked, new SplittableRandom(seed + (draw << Integer.SIZE)));
         Map<Port, Double> shares = new HashMap<>();
         double total = 0;
         for (int rank = 1; rank <= ranked.size(); rank++) {

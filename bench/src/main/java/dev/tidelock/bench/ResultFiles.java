@@ -51,7 +51,7 @@ final class ResultFiles {
             require(
                     saved.setting().equals(results.setting),
                     file + " and " + files.getFirst()
-                            + " differ in start time, seed, rate, warm-up, duration or sites");
+                            + " differ in start time, seed, rate, warm-up, duration, reshuffles or sites");
             for (int member : saved.members()) {
                 Path other = drivenIn.put(member, file);
                 require(other == null, file + " and " + other + " drove the same clients");

@@ -21,7 +21,19 @@ final class Results implements AutoCloseable {
     private static final int TIMED_ITEMS_OF_A_PART = 400_000;
 
     /** What all processes of a run must agree on. */
-    record Setting(int run, long seed, double rate, long warmupNanos, long durationNanos, List<String> sites) {}
+    record Setting(
+            int run,
+            long seed,
+            double rate,
+            long warmupNanos,
+            long durationNanos,
+            long reshuffleNanos,
+            List<String> sites) {
+        /** How often the hot connectors are drawn, the first time included. */
+        long draws() {
+            return Math.ceilDiv(warmupNanos + durationNanos, reshuffleNanos);
+        }
+    }
 
     /** The form in which a process hands its results on. */
     record Saved(
@@ -37,7 +49,7 @@ final class Results implements AutoCloseable {
             List<Deliveries.Saved> deliveries,
             Map<String, byte[]> digests,
             Transcript.Saved transcript) {
-        static final int VERSION = 2;
+        static final int VERSION = 3;
 
         Saved {
             // Version 1 had none.
@@ -63,7 +75,7 @@ final class Results implements AutoCloseable {
         this.workload = workload;
         this.setting = setting;
         transcript = new Transcript(workload, partial);
-        cast = new Cast(workload, setting.rate(), setting.seed(), setting.sites());
+        cast = new Cast(workload, setting.rate(), setting.seed(), setting.sites(), setting.draws());
         tallies = Stream.generate(Tally::new).limit(workload.load().size()).toList();
         steps = Stream.generate(StepCounter::new).limit(workload.load().size()).toList();
         deliveries = new Deliveries[cast.members().size()];

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +116,8 @@ final class Run {
                 rate,
                 options.warmup.toNanos(),
                 options.duration.toNanos(),
+                Objects.requireNonNullElse(options.reshuffle, options.warmup.plus(options.duration))
+                        .toNanos(),
                 sites);
     }
 

@@ -29,6 +29,8 @@ final class Source {
     private final Runnable timer = this::onTimer;
     private final Runnable onSettled = this::onSettled;
 
+    private long draw;
+    private double putsPerSecond;
     private double activeNanos;
     private long dueNanos;
     private int outstanding;
@@ -51,6 +53,7 @@ final class Source {
 
     void start() {
         if (isOpenLoop()) {
+            putsPerSecond = stage.results().cast.putsPerSecond(member, draw);
             drawNextDue();
         }
         wakeAt(dueNanos);
@@ -125,9 +128,23 @@ final class Source {
     private void drawNextDue() {
         double rampNanos = timeline.measureFrom / 2.0;
         do {
-            activeNanos += arrivals.nextExponential() * 1e9 * burst.dutyCycle() / member.putsPerSecond();
+            advance();
             dueNanos = activeNanos < timeline.stopAt ? burst.after((long) activeNanos) : timeline.stopAt;
         } while (dueNanos < rampNanos && arrivals.nextDouble(rampNanos) > dueNanos);
+    }
+
+    /** A gap that a reshuffle cuts is drawn again from there, which leaves the arrivals Poisson. */
+    private void advance() {
+        Results.Setting setting = stage.results().setting;
+        while (true) {
+            activeNanos += arrivals.nextExponential() * 1e9 * burst.dutyCycle() / putsPerSecond;
+            long reshuffleAt = burst.activeBy((draw + 1) * setting.reshuffleNanos());
+            if (activeNanos < reshuffleAt || draw + 1 >= setting.draws()) {
+                return;
+            }
+            activeNanos = reshuffleAt;
+            putsPerSecond = stage.results().cast.putsPerSecond(member, ++draw);
+        }
     }
 
     private void wakeAt(long nanos) {

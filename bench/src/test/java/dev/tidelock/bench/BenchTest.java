@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -299,6 +301,41 @@ class BenchTest {
                 (items, item) -> (count.incrementAndGet() == 100 ? fault : honest).accept(items, item));
 
         assertFinds(kind, Bench.run(options(workload(QUEUE, PUT, TAKE_ALL))));
+    }
+
+    @Test
+    void aReshuffleMakesAnotherPortHot() throws IOException {
+        List<String> lanes = List.of("a", "b", "c", "d", "e", "f");
+        lanes.forEach(lane -> cluster.sync("c/in" + lane, List.of("c/out" + lane), _ -> false));
+        String connector = "import reo.sync; c(%s) { %s }"
+                .formatted(
+                        String.join(
+                                ", ",
+                                lanes.stream()
+                                        .map(lane -> "in%1$s, out%1$s".formatted(lane))
+                                        .toList()),
+                        String.join(
+                                " ",
+                                lanes.stream()
+                                        .map(lane -> "sync(in%1$s, out%1$s)".formatted(lane))
+                                        .toList()));
+        Path workload = workload(connector, "{put: 'c/in*', share: 1, zipf: 20}", "{take: 'c/out*'}");
+        Path history = folder.resolve("history.jsonl");
+
+        JsonNode report = Bench.run(options(workload)
+                        .duration(Duration.ofSeconds(4))
+                        .reshuffle(Duration.ofSeconds(1))
+                        .history(history))
+                .fields();
+
+        Map<String, Integer> puts = new HashMap<>();
+        for (String line : Files.readAllLines(history)) {
+            puts.merge(Json.MAPPER.readTree(line).path("port").asText(), 1, Integer::sum);
+        }
+        puts.keySet().removeIf(port -> !port.startsWith("c/in"));
+        assertThat(report.path("offeredPerSecond").asDouble()).isEqualTo(500);
+        assertThat(puts.values().stream().mapToInt(Integer::intValue).sum()).isBetween(1_800, 2_200);
+        assertThat(puts.values().stream().filter(count -> count > 400)).hasSizeGreaterThan(1);
     }
 
     private static void assertFinds(String kind, Report report) {

@@ -72,20 +72,38 @@ class WorkloadFileTest {
     @Test
     void quaymarkHasItsClientsRateAndSeededHotSpots() {
         Workload workload = WorkloadFile.read(QUAYMARK);
-        List<Member> members = new Cast(workload, 60_000, 1, SITES).members();
+        List<Member> members = new Cast(workload, 60_000, 1, SITES, 1).members();
 
         assertThat(members).hasSize(1_200);
         assertThat(members.stream().mapToDouble(Member::putsPerSecond).sum()).isCloseTo(60_000, within(0.01));
         assertThat(hottest(members).putsPerSecond()).isBetween(5_200.0, 5_250.0);
         assertThat(LongStream.range(1, 6)
-                        .mapToObj(seed -> hottest(new Cast(workload, 60_000, seed, SITES).members()))
+                        .mapToObj(seed -> hottest(new Cast(workload, 60_000, seed, SITES, 1).members()))
                         .distinct())
                 .hasSizeGreaterThan(1);
     }
 
     @Test
+    void eachReshuffleMovesTheHotSpotsAndKeepsTheRate() {
+        Cast cast = new Cast(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES, 5);
+        List<Member> hottest = new ArrayList<>();
+        for (long next = 0; next < 5; next++) {
+            long draw = next;
+            assertThat(cast.members().stream()
+                            .mapToDouble(member -> cast.putsPerSecond(member, draw))
+                            .sum())
+                    .isCloseTo(60_000, within(0.01));
+            hottest.add(cast.members().stream()
+                    .max(Comparator.comparingDouble(member -> cast.putsPerSecond(member, draw)))
+                    .orElseThrow());
+        }
+
+        assertThat(hottest.stream().distinct()).hasSizeGreaterThan(3);
+    }
+
+    @Test
     void everyClientIsInExactlyOnePart() {
-        Cast cast = new Cast(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES);
+        Cast cast = new Cast(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES, 1);
         List<Member> driven = new ArrayList<>();
         for (String site : SITES) {
             for (int part = 1; part <= 3; part++) {

@@ -62,6 +62,10 @@ final class BenchCommand implements Callable<Integer> {
     @Nullable
     Long seed;
 
+    @Option(names = "--reshuffle", paramLabel = "TIME", description = "Draw the hot connectors afresh this often.")
+    @Nullable
+    Duration reshuffle;
+
     @Option(names = "--history", paramLabel = "FILE", description = "Record every request and answer, for `verify`.")
     @Nullable
     Path history;
@@ -110,6 +114,7 @@ final class BenchCommand implements Callable<Integer> {
                 .duration(duration)
                 .warmup(warmup)
                 .seed(seed)
+                .reshuffle(reshuffle)
                 .history(history)
                 .part(Integer.parseInt(share.group(1)), Integer.parseInt(share.group(2)))
                 .site(site)
