@@ -35,6 +35,41 @@ interface ConnectorStatus {
   buffers: { name: string; fill: number | null; capacity: number }[];
 }
 
+interface Top {
+  connectors: ConnectorLoad[];
+  servers: ServerLoad[];
+  balancing: boolean;
+  moves: Move[];
+}
+
+interface ConnectorLoad {
+  name: string;
+  putsPerSecond: number;
+  bufferedItems: number;
+  bufferedBytes: number;
+  fill: number;
+  complete: boolean;
+}
+
+interface ServerLoad {
+  id: string;
+  stepsPerSecond: number;
+  cpu: number | null;
+  speed: number | null;
+  bufferedItems: number;
+  bufferedBytes: number;
+}
+
+interface Move {
+  secondsAgo: number;
+  connector: string | null;
+  shard: number;
+  from: string;
+  to: string;
+  reason: string;
+  state: string;
+}
+
 interface Description {
   name: string;
   connector: { nodes: string[]; ports: { name: string; node: number; operation: string }[]; channels: Channel[] };
@@ -93,6 +128,7 @@ interface Step {
 
 interface Operations {
   status: Status;
+  top: Top;
   describe: Description;
   why: Explanation;
   inspect: Inspection;

@@ -27,7 +27,7 @@ describe("the console", { timeout: 600_000 }, () => {
     await cluster.deploy("split", treo, "[{nodes: in, site: a}, {nodes: out, site: b}]");
     await visit(browser, cluster.url, async (page) => {
       await page.getByText("Healthy · 3 servers").waitFor();
-      await page.getByRole("link", { name: "split" }).click();
+      await page.getByRole("navigation").getByRole("link", { name: "split" }).click();
       await page.getByText("1 channel · 1 region · 1 cut · 2 servers · at rest").waitFor();
       await expectColour(page, CUT);
       await expectColour(page, FLOW, false);
@@ -57,6 +57,53 @@ describe("the console", { timeout: 600_000 }, () => {
       }
       await expectColour(page, FLOW, false);
     });
+  });
+
+  it("ranks connectors by load and by fill, and lists the balancer's moves", async () => {
+    await cluster.deploy("stocked", "import reo.fifo; stocked(in, out) { fifo<2>(in, out) }");
+    await cluster.deploy("swift", "import reo.sync; swift(in, out) { sync(in, out) }");
+    for (const seq of [1, 2]) await cluster.post("put", { port: "stocked/in", client: "w", seq, value: 1234 });
+    let running = true;
+    const load = (async () => {
+      for (let seq = 1; running; seq++) {
+        const put = cluster.post("put", { port: "swift/in", client: "w", seq, value: seq });
+        await Promise.all([put, cluster.post("take", { port: "swift/out", client: "r", seq })]);
+      }
+    })();
+    try {
+      await visit(browser, cluster.url, async (page) => {
+        /**
+         * @param {string} list
+         * @param {RegExp} hasText
+         */
+        const first = (list, hasText) => page.locator(`.load .${list} .row`).first().filter({ hasText }).waitFor();
+        await first("connectors", /^swift[1-9][\d,]* puts/);
+        await first("servers", /^s\d[1-9][\d,]* steps.*cores/);
+        await page.getByRole("button", { name: "By fill" }).click();
+        await first("connectors", /^stocked2 items · 8 bytes/);
+        await page.getByText("The balancer has moved nothing lately").waitFor();
+
+        const move = {
+          secondsAgo: 3,
+          connector: "swift",
+          shard: 1,
+          from: "s1",
+          to: "s2",
+          reason: "busy",
+          state: "done",
+        };
+        await page.route("**/v1/top", async (route) => {
+          const json = await (await route.fetch()).json();
+          await route.fulfill({ json: { ...json, moves: [move] } });
+        });
+        await first("moves", /swifts1 → s23 s ago: busydone/);
+        assert.deepEqual(await clipped(page), []);
+        await page.unrouteAll({ behavior: "wait" });
+      });
+    } finally {
+      running = false;
+      await load;
+    }
   });
 
   it("shows hostile payloads and names as text", async () => {
@@ -110,10 +157,10 @@ describe("the console", { timeout: 600_000 }, () => {
     const workload = join(ROOT, "examples/quaymark/workload.yaml");
     await cluster.run("bench", workload, "--rate", "100", "--warmup", "0s", "--duration", "1s");
     await visit(browser, cluster.url, async (page) => {
-      await page.getByRole("link", { name: "manifest-80" }).waitFor();
+      await page.getByRole("navigation").getByRole("link", { name: "manifest-80" }).waitFor();
       await page.getByPlaceholder("Find a connector").fill("gate");
       assert.equal(await page.locator("#connectors a").count(), 6);
-      await page.getByRole("link", { name: "gate-3" }).click();
+      await page.getByRole("navigation").getByRole("link", { name: "gate-3" }).click();
       await page.getByText(/1,330 channels · 1 region · [1-9]\d* cuts · 3 servers/).waitFor();
       await page.getByRole("button", { name: "Unfold all" }).click();
       await page.getByRole("button", { name: "Fold", exact: true }).waitFor();

@@ -1,5 +1,6 @@
 import { addressOf } from "./address.js";
 import { byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
+import { LoadView } from "./load-view.js";
 import { serverColours } from "./palette.js";
 
 const LISTED_SERVERS = 100;
@@ -23,20 +24,17 @@ export function health(status) {
 
 /** @returns {View} */
 export function clusterView() {
-  const element = make("div", "cluster");
+  const head = make("div");
+  const load = new LoadView();
+  const rest = make("div");
   return {
-    element,
-    update: (status, old) =>
-      show(element, [
-        make("h1", "", "Cluster"),
-        totals(status, old),
-        ...failures(status),
-        make("h2", "", "Servers"),
-        sites(status, old),
-        make("h2", "", "Shards"),
-        shards(status, old),
-      ]),
-    close() {},
+    element: make("div", "cluster", head, load.element, rest),
+    update(status, old) {
+      show(head, [make("h1", "", "Cluster"), totals(status, old), ...failures(status)]);
+      load.element.hidden = old;
+      show(rest, [make("h2", "", "Servers"), sites(status, old), make("h2", "", "Shards"), shards(status, old)]);
+    },
+    close: () => load.close(),
   };
 }
 

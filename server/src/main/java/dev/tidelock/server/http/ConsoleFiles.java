@@ -21,6 +21,7 @@ final class ConsoleFiles {
             "/graph.js",
             "/icon.svg",
             "/layout.js",
+            "/load-view.js",
             "/outage.js",
             "/painter.js",
             "/palette.js",
