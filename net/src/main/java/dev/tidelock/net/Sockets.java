@@ -1,6 +1,7 @@
 package dev.tidelock.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,6 +14,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 
 /** A server's sockets. They are Linux's own where that can be, since far less code then runs for each message. */
 public final class Sockets {
@@ -31,6 +33,17 @@ public final class Sockets {
 
     public static Class<? extends ServerChannel> listening() {
         return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    /** What TCP takes the connection's round trip to be; 0 if the system does not say. */
+    public static long roundTripNanos(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket
+                    ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
+                    : 0;
+        } catch (ChannelException closed) {
+            return 0;
+        }
     }
 
     public static Class<? extends Channel> dialling() {

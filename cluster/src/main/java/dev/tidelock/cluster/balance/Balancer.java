@@ -53,7 +53,7 @@ public final class Balancer {
 
     private final Demands demands = new Demands();
     private final Speeds speeds = new Speeds();
-    private final Rests<String> connectorRests = new Rests<>(8);
+    private final Rests<PartName> partRests = new Rests<>(8);
     private final Rests<Integer> shardRests = new Rests<>(20);
     private final Rests<Integer> shunnings = new Rests<>(5);
     private final Map<String, Heard> heard = new HashMap<>();
@@ -94,7 +94,7 @@ public final class Balancer {
         switch (decision) {
             case Decision.Lead lead -> shardRests.begin(lead.shard(), now);
             case Decision.Move move -> {
-                connectorRests.begin(move.connector(), now);
+                partRests.begin(move.part(), now);
                 disturbedUntil.put(move.connector(), now + CATCHING_UP_SECONDS);
                 if (!done) {
                     shunnings.begin(move.toShard(), now);
@@ -181,7 +181,8 @@ public final class Balancer {
                 leaders,
                 Map.copyOf(demands.all()),
                 underWay.stream().map(entry -> entry.decision).toList(),
-                connectorRests.resting(now),
+                Set.copyOf(disturbedUntil.keySet()),
+                partRests.resting(now),
                 shardRests.resting(now),
                 shunnings.resting(now));
     }

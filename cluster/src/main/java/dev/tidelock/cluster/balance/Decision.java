@@ -14,5 +14,6 @@ public sealed interface Decision {
     record Lead(int shard, String from, String to, String reason) implements Decision {}
 
     /** A connector's part on {@code shard} is to move to {@code toShard}. */
-    record Move(String connector, int shard, int toShard, String from, String to, String reason) implements Decision {}
+    record Move(String connector, PartName part, int shard, int toShard, String from, String to, String reason)
+            implements Decision {}
 }

@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.balance;
 
 import dev.tidelock.cluster.balance.Picture.Demand;
-import dev.tidelock.cluster.balance.Picture.PartName;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
@@ -52,7 +51,7 @@ final class Demands {
                                 : deployment.layout().part(part.shard());
                 Traffic traffic = part.traffic();
                 if (place != null && traffic != null && !disturbed.contains(part.connector())) {
-                    Demand measured = new Demand(traffic, surplusShare * Costs.firing(traffic), null);
+                    Demand measured = new Demand(traffic, surplusShare * Costs.firing(traffic), part.clientSite());
                     demands.compute(
                             new PartName(part.deployment(), place.origin()),
                             (_, known) -> smoothed(

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param present the servers that have answered lately
  * @param leaders by shard, where one is known
  * @param underWay decisions that the catalog may not show yet
- * @param restingConnectors those that moved too lately to move again, as {@code restingShards} changed leader
+ * @param disturbed connectors that are moving, or catching up after that
+ * @param restingParts those that moved too lately to move again, as {@code restingShards} changed leader
  * @param shunned shards to which a move has just failed
  */
 record Picture(
@@ -24,12 +25,10 @@ record Picture(
         Map<Integer, String> leaders,
         Map<PartName, Demand> demands,
         List<Decision> underWay,
-        Set<String> restingConnectors,
+        Set<String> disturbed,
+        Set<PartName> restingParts,
         Set<Integer> restingShards,
         Set<Integer> shunned) {
-
-    /** A name that a part keeps when it moves. */
-    record PartName(long deployment, int origin) {}
 
     /**
      * What a part asks of the machines that run it.

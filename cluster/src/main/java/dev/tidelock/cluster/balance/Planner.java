@@ -25,7 +25,7 @@ final class Planner {
     /**
      * How much unevenness is let be. The gap between the two keeps noise from causing moves.
      *
-     * @param band how far above the mean a machine's strain may be
+     * @param band how far above the aim a machine's strain may be
      * @param leastRelief the share of a machine's work that a change must be worth
      */
     record Tolerance(double band, double leastRelief) {
@@ -41,11 +41,17 @@ final class Planner {
     /** A machine with less strain than this has nothing to gain. */
     private static final double EASY = 0.2;
 
+    /** Nor has one with less than this share of what a single part must put on some machine. */
+    private static final double BESIDE_LARGEST = 0.4;
+
     /** A change pauses what it moves, so it must be worth this share of that. */
     private static final double TOLL = 0.2;
 
     /** A change of leader pauses a whole shard, and must leave the new leader's machine this far below the old. */
     private static final double LEAD_MARGIN = 0.8;
+
+    /** A change of leader moves no data, so it goes first if it gives this share of the best move's relief. */
+    private static final double LEAD_FIRST = 0.7;
 
     /** Of parts that give as much relief for their size, those of about this many cores or more go first. */
     private static final double SMALL_PART = 0.02;
@@ -67,6 +73,9 @@ final class Planner {
     private final Tolerance tolerance;
     private final Scales scales;
     private final double mean;
+    /** The strain to aim for. */
+    private final double level;
+
     private final List<Decision> decisions = new ArrayList<>();
     private final Set<String> takenConnectors;
     private final Set<Integer> changingLeader = new HashSet<>();
@@ -78,7 +87,13 @@ final class Planner {
         this.tolerance = tolerance;
         scales = new Scales(picture);
         mean = scales.meanStrain();
-        takenConnectors = new HashSet<>(picture.restingConnectors());
+        double largestPart = scales.groups().stream()
+                .flatMap(group -> group.pieces.stream())
+                .mapToDouble(piece -> piece.leading)
+                .max()
+                .orElse(0);
+        level = Math.max(EASY, Math.max(mean, BESIDE_LARGEST * largestPart / scales.largestCapacity()));
+        takenConnectors = new HashSet<>(picture.disturbed());
         picture.underWay().forEach(this::reserve);
     }
 
@@ -141,7 +156,7 @@ final class Planner {
                 }
             }
         }
-        if (lendLead(machine, mostRelief, reason)) {
+        if (lendLead(machine, LEAD_FIRST * mostRelief, reason)) {
             return true;
         }
         if (best != null) {
@@ -150,7 +165,7 @@ final class Planner {
         return best != null;
     }
 
-    /** Changes a leader, unless moving one part would give more relief. */
+    /** Changes a leader, if that gives more relief than {@code toBeat}. */
     private boolean lendLead(Machine machine, double toBeat, String reason) {
         Group chosen = null;
         String successor = "";
@@ -187,7 +202,7 @@ final class Planner {
         for (Group to : targets(piece)) {
             double relief = (scales.stress() - withMove(piece, to, scales::stress)) / machine.price();
             String clients = piece.demand.clientSite();
-            if (clients != null && !clients.equals(site(to))) {
+            if (site(piece.group).equals(clients) && !site(to).equals(clients)) {
                 relief *= AWAY_FROM_CLIENTS;
             }
             if (relief > (best == null ? least : best.relief()) && withMove(piece, to, machine::strain) < strain) {
@@ -246,6 +261,7 @@ final class Planner {
 
     private boolean isFree(Piece piece) {
         return !takenConnectors.contains(piece.deployment.name())
+                && !picture.restingParts().contains(piece.name())
                 && !Mobility.movable(piece.deployment).isEmpty()
                 && canMoveAt(piece.group);
     }
@@ -335,7 +351,7 @@ final class Planner {
     }
 
     private double limit(Tolerance allowed) {
-        return Math.max(EASY, mean) * allowed.band();
+        return level * allowed.band();
     }
 
     private boolean hasRoom() {
@@ -361,7 +377,7 @@ final class Planner {
     private void move(Piece piece, Group to, String reason) {
         Group from = piece.group;
         decide(new Decision.Move(
-                piece.deployment.name(), from.shard.id(), to.shard.id(), from.leader, to.leader, reason));
+                piece.deployment.name(), piece.name(), from.shard.id(), to.shard.id(), from.leader, to.leader, reason));
         scales.settle(piece, to);
     }
 

@@ -2,7 +2,6 @@ package dev.tidelock.cluster.balance;
 
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.balance.Picture.Demand;
-import dev.tidelock.cluster.balance.Picture.PartName;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
@@ -85,6 +84,10 @@ final class Scales {
             following = Costs.following(demand.traffic());
         }
 
+        PartName name() {
+            return new PartName(deployment.layout().id(), place.origin());
+        }
+
         double uses() {
             return demand.traffic().uses();
         }
@@ -125,6 +128,13 @@ final class Scales {
                 .mapToDouble(machine -> machine.capacity)
                 .sum();
         return machines().stream().mapToDouble(machine -> machine.cores).sum() / Math.max(capacity, Double.MIN_NORMAL);
+    }
+
+    double largestCapacity() {
+        return machines().stream()
+                .mapToDouble(machine -> machine.capacity)
+                .max()
+                .orElse(1);
     }
 
     Machine machineOf(String id) {

@@ -23,6 +23,9 @@ final class Speeds {
     /** For each core that a server uses, its machine spends about one more on the network. */
     private static final double NETWORK_FACTOR = 2;
 
+    /** How long servers that fill their machine wait for a core, for each second that they run. */
+    private static final double OWN_WAITS = 0.7;
+
     private final Map<String, Double> smoothed = new HashMap<>();
     private final Map<String, Double> speeds = new HashMap<>();
 
@@ -57,7 +60,7 @@ final class Speeds {
         Usage any = servers.getFirst();
         // A busy machine makes its own servers wait. That would follow the work to any other machine.
         double ownShare = Math.min(1, NETWORK_FACTOR * cpu / any.machineCores());
-        double crowdedOut = Math.max(0, waiting / (cpu + waiting + IDLE_CORES) - ownShare * ownShare / 2);
-        return Math.min((1 - crowdedOut) * (1 - any.stolen()), 1 - stalled);
+        double uncrowded = Math.min(1, (1 + OWN_WAITS * ownShare * ownShare) / (1 + waiting / (cpu + IDLE_CORES)));
+        return Math.min(uncrowded * (1 - any.stolen()), 1 - stalled);
     }
 }

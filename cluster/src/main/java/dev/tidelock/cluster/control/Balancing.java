@@ -33,14 +33,16 @@ final class Balancing {
     private final CatalogWriter writer;
     private final Calls calls;
     private final Moves moves;
+    private final Geography geography;
     private final Executor threads;
     private final Balancer balancer = new Balancer();
     private volatile Map<String, ServerLoad> latest = Map.of();
 
-    Balancing(CatalogWriter writer, Calls calls, Moves moves, Executor threads) {
+    Balancing(CatalogWriter writer, Calls calls, Moves moves, Geography geography, Executor threads) {
         this.writer = writer;
         this.calls = calls;
         this.moves = moves;
+        this.geography = geography;
         this.threads = threads;
     }
 
@@ -87,7 +89,7 @@ final class Balancing {
     private void review() {
         Catalog catalog = writer.committed();
         if (catalog.deployments().stream().anyMatch(deployment -> deployment.stage() != Deployment.Stage.STOPPED)) {
-            latest = Meter.survey(calls, catalog, SPAN);
+            latest = Meter.survey(calls, catalog, SPAN, busy() ? geography.roundTripNanos() : Map.of());
             // Under its lock, so that a move that ends meanwhile is either in the catalog or still under way.
             synchronized (balancer) {
                 balancer.review(writer.committed(), latest, now())

@@ -167,7 +167,7 @@ public final class Controller implements Copy.CatalogDuty {
         Deployer deployer = new Deployer(writer, roster, geography, new Rollouts(writer, calls, leaders, threads));
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
         Moves moves = new Moves();
-        Balancing balancing = new Balancing(writer, calls, moves, threads);
+        Balancing balancing = new Balancing(writer, calls, moves, geography, threads);
         current = new Term(writer, roster, deployer, new Departures(writer, view), balancing, threads);
         threads.execute(balancing::run);
         threads.execute(() -> {

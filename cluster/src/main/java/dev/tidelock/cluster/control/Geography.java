@@ -9,6 +9,8 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the sites that are remote: much farther from their nearest neighbour than other sites are from theirs. A commit
+ * Measures the round trips between sites, and finds those that are remote: much farther from their nearest neighbour than other sites are from theirs. A commit
  * takes longer there, and so does a word with most other sites.
  */
 final class Geography {
@@ -37,28 +39,42 @@ final class Geography {
 
     private static final Method<Boolean, Boolean> ECHO = new Method<>("echo", Boolean.class, Boolean.class);
 
-    /** The round trip in nanoseconds to the nearest of some servers. */
-    private static final Method<Others, Long> NEAREST = new Method<>("nearest", Others.class, Long.class);
+    private record RoundTrips(Map<String, Long> nanosByServer) {}
 
-    private final Supplier<Set<String>> remoteSites;
+    private static final Method<Others, RoundTrips> MEASURE =
+            new Method<>("round-trips", Others.class, RoundTrips.class);
+
+    private final Supplier<Map<String, Map<String, Long>>> roundTripNanos;
 
     Geography(Calls calls, Supplier<Catalog> catalog, Attendance attendance) {
-        remoteSites = Suppliers.memoizeWithExpiration(
-                () -> remoteOf(survey(calls, oneAtEachSite(catalog.get(), attendance))), VALID_FOR);
+        Map<String, Map<String, Long>> quickest = new HashMap<>();
+        roundTripNanos = Suppliers.memoizeWithExpiration(
+                () -> {
+                    // A busy moment must not make two sites seem farther apart.
+                    survey(calls, oneAtEachSite(catalog.get(), attendance))
+                            .forEach((site, latest) -> quickest.merge(site, latest, Geography::quicker));
+                    LOG.debug("Round trips between the sites, in nanoseconds: {}", quickest);
+                    return Map.copyOf(quickest);
+                },
+                VALID_FOR);
     }
 
     /** Every server takes part in surveys. */
     static void serve(Calls calls) {
         calls.serve(ECHO, _ -> true);
         calls.serve(
-                NEAREST,
-                others -> calls.all(others.servers(), server -> roundTripNanos(calls, server)).stream()
-                        .reduce(Long.MAX_VALUE, Math::min));
+                MEASURE,
+                others -> new RoundTrips(calls.answers(others.servers(), server -> roundTripNanos(calls, server))));
     }
 
     /** May wait for a survey. A site that did not answer it is not remote. */
     Set<String> remoteSites() {
-        return remoteSites.get();
+        return remoteOf(Maps.transformValues(roundTripNanos(), others -> Collections.min(others.values())));
+    }
+
+    /** From each site to each other, as far as they have answered. May wait for a survey. */
+    Map<String, Map<String, Long>> roundTripNanos() {
+        return roundTripNanos.get();
     }
 
     static Set<String> remoteOf(Map<String, Long> nearestNanosBySite) {
@@ -77,24 +93,26 @@ final class Geography {
                 .values();
     }
 
-    private static Map<String, Long> survey(Calls calls, Collection<Server> servers) {
-        // Two sites are equally far from each other.
-        if (servers.size() < 3) {
-            return Map.of();
-        }
-        Map<Server, Long> answers = calls.answers(servers, asked -> {
-            List<String> others = servers.stream()
-                    .filter(server -> !server.equals(asked))
-                    .map(Server::id)
-                    .toList();
-            return calls.call(asked.id(), NEAREST, new Others(others), PATIENCE);
-        });
-        Map<String, Long> nanosBySite = answers.entrySet().stream()
-                .collect(Collectors.toMap(answer -> answer.getKey().site(), Map.Entry::getValue));
-        LOG.info(
-                "Round trips from each site to its nearest, in microseconds: {}",
-                Maps.transformValues(nanosBySite, nanos -> nanos / 1_000));
-        return nanosBySite;
+    private static Map<String, Map<String, Long>> survey(Calls calls, Collection<Server> servers) {
+        Map<String, Map<String, Long>> nanos = new HashMap<>();
+        calls.answers(servers, asked -> {
+                    List<String> others = servers.stream()
+                            .filter(server -> !server.equals(asked))
+                            .map(Server::id)
+                            .toList();
+                    return calls.call(asked.id(), MEASURE, new Others(others), PATIENCE);
+                })
+                .forEach((from, trips) -> servers.stream()
+                        .filter(to -> trips.nanosByServer().containsKey(to.id()))
+                        .forEach(to -> nanos.computeIfAbsent(from.site(), _ -> new HashMap<>())
+                                .put(to.site(), trips.nanosByServer().get(to.id()))));
+        return nanos;
+    }
+
+    private static Map<String, Long> quicker(Map<String, Long> known, Map<String, Long> latest) {
+        Map<String, Long> both = new HashMap<>(known);
+        latest.forEach((site, nanos) -> both.merge(site, nanos, Math::min));
+        return both;
     }
 
     private static long roundTripNanos(Calls calls, String server) {

@@ -31,14 +31,17 @@ public final class Meter {
     /** A server that runs less than this is not watched for stalls. */
     private static final double BUSY_CORES = 0.05;
 
-    /** The request says over how many milliseconds rates should be taken. */
-    private static final Method<Long, ServerLoad> LOAD = new Method<>("load", Long.class, ServerLoad.class);
+    /** Rates are to be taken over {@code spanMillis}. The round trips are from the asked server's site to the others. */
+    private record Request(long spanMillis, String site, Map<String, Long> nanosBySite) {}
+
+    private static final Method<Request, ServerLoad> LOAD = new Method<>("load", Request.class, ServerLoad.class);
 
     /** A shard's parts by deployment. */
     private record Counts(Map<Long, PartCounts> parts) {}
 
     private record Led(Leadership term, Recent<Counts> counts) {}
 
+    private final Audience audience = new Audience();
     private final Copies copies;
     private final CatalogView view;
     private final Tally tally;
@@ -52,20 +55,30 @@ public final class Meter {
         this.tally = tally;
     }
 
+    public Audience audience() {
+        return audience;
+    }
+
     public void serve(Calls calls) {
-        calls.serve(LOAD, millis -> measure(Duration.ofMillis(millis)));
+        calls.serve(LOAD, this::measure);
     }
 
     /** Asks every server that holds a copy of a data shard, and leaves out those that do not answer promptly. */
-    public static Map<String, ServerLoad> survey(Calls calls, Catalog catalog, Duration span) {
+    public static Map<String, ServerLoad> survey(
+            Calls calls, Catalog catalog, Duration span, Map<String, Map<String, Long>> roundTripNanos) {
         Set<String> holders = catalog.dataShards().stream()
                 .flatMap(shard -> shard.holders().stream())
                 .collect(Collectors.toSet());
         Duration timeout = Duration.ofMillis(1200L + holders.size());
-        return calls.answers(holders, server -> calls.call(server, LOAD, span.toMillis(), timeout));
+        return calls.answers(holders, server -> {
+            String site = catalog.requireServer(server).server().site();
+            Request request = new Request(span.toMillis(), site, roundTripNanos.getOrDefault(site, Map.of()));
+            return calls.call(server, LOAD, request, timeout);
+        });
     }
 
-    private ServerLoad measure(Duration span) {
+    private ServerLoad measure(Request request) {
+        Duration span = Duration.ofMillis(request.spanMillis());
         Recent.At<Processor.Totals> now = read();
         Recent.At<Processor.Totals> before = usage.before(now, span, _ -> true);
         if (before == null) {
@@ -78,7 +91,8 @@ public final class Meter {
             processor.watchForStalls();
         }
         List<PartLoad> parts = new ArrayList<>();
-        led.forEach((shard, lead) -> addParts(parts, shard, lead.counts(), span));
+        Map<Audience.Seat, String> sites = audience.sites(request.site(), request.nanosBySite());
+        led.forEach((shard, lead) -> addParts(parts, shard, lead.counts(), span, sites));
         return new ServerLoad(used, Set.copyOf(led.keySet()), parts);
     }
 
@@ -123,7 +137,8 @@ public final class Meter {
         return new Counts(parts);
     }
 
-    private static void addParts(List<PartLoad> all, int shard, Recent<Counts> recent, Duration span) {
+    private static void addParts(
+            List<PartLoad> all, int shard, Recent<Counts> recent, Duration span, Map<Audience.Seat, String> sites) {
         Recent.At<Counts> now = recent.latest(System.nanoTime());
         if (now == null) {
             return;
@@ -136,7 +151,14 @@ public final class Meter {
                     : part.since(
                             Objects.requireNonNull(before.totals().parts().get(deployment)), now.secondsSince(before));
             all.add(new PartLoad(
-                    part.connector(), deployment, shard, traffic, part.items(), part.bytes(), part.fill()));
+                    part.connector(),
+                    deployment,
+                    shard,
+                    traffic,
+                    sites.get(new Audience.Seat(part.connector(), shard)),
+                    part.items(),
+                    part.bytes(),
+                    part.fill()));
         });
     }
 }

@@ -42,7 +42,7 @@ public final class Ranking {
     }
 
     public static Top.Reply take(Calls calls, Catalog catalog, Opinion opinion) {
-        Ranking ranking = new Ranking(Meter.survey(calls, catalog, SPAN), opinion);
+        Ranking ranking = new Ranking(Meter.survey(calls, catalog, SPAN, Map.of()), opinion);
         return new Top.Reply(
                 catalog.deployments().stream()
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)

@@ -1,0 +1,338 @@
+package dev.tidelock.cluster.balance;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Layout.PartPlace;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.load.ServerLoad;
+import dev.tidelock.cluster.load.Traffic;
+import dev.tidelock.cluster.load.Usage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A seeded cluster of two-core machines at three sites, under Quaymark's mix, a second at a time. Its machines are
+ * charged by their clients and the items that pass through them, which is not how the balancer reckons.
+ */
+final class World {
+    static final List<String> SITES = List.of("a", "b", "c");
+    private static final int ITEM_BYTES = 512;
+    private static final double CORES_PER_COPY_OF_AN_ITEM = 4e-6;
+    private static final double CORES_PER_CLIENT = 0.003;
+    private static final double IDLE_CORES = 0.1;
+    private static final double MOVE_SECONDS = 2;
+
+    /** What one part does for each of its connector's puts. */
+    private record Role(double puts, double takes, int clients, int neighbours) {}
+
+    private record Kind(String name, int copies, double share, List<Role> parts) {}
+
+    private static final Role SPOKE = new Role(0, 1, 1, 1);
+    private static final Role LANES = new Role(1 / 3.0, 0, 13, 1);
+    private static final List<Kind> QUAYMARK = List.of(
+            new Kind("manifest", 80, 0.44, List.of(new Role(1, 4, 5, 0))),
+            new Kind("clearance", 40, 0.24, List.of(new Role(1, 2, 3, 2), SPOKE, SPOKE)),
+            new Kind("dispatch", 20, 0.15, List.of(new Role(1, 1, 15, 0))),
+            new Kind("gate", 6, 0.12, List.of(new Role(1 / 3.0, 1, 14, 2), LANES, LANES)),
+            new Kind("berthing", 10, 0.05, List.of(new Role(1, 1, 6, 0))));
+
+    record Made(Decision decision, double at) {}
+
+    final Map<String, Double> shares = new LinkedHashMap<>();
+    final Map<String, Double> speeds = new HashMap<>();
+    final Map<String, String> clientSites = new HashMap<>();
+    final Set<String> silent = new HashSet<>();
+    final List<Made> made = new ArrayList<>();
+    Catalog catalog = Catalog.EMPTY;
+    double rate;
+    double noise = 0.1;
+    boolean movesFail;
+    double now;
+
+    private final Random random;
+    private final Balancer balancer = new Balancer();
+    private final Map<List<Object>, Role> roles = new HashMap<>();
+    private final List<Made> underWay = new ArrayList<>();
+    private int servers;
+
+    /** Deploys without regard to traffic. */
+    World(long seed, int machines, double rate) {
+        random = new Random(seed);
+        this.rate = rate;
+        grow(machines);
+        int[] turns = new int[SITES.size() + 1];
+        for (Kind kind : QUAYMARK) {
+            for (int copy = 1; copy <= kind.copies(); copy++) {
+                deploy(kind.name() + "-" + copy, kind, turns);
+            }
+        }
+        reshuffle();
+    }
+
+    /** Adds machines, whose shards have their copies on each other. */
+    void grow(int machines) {
+        List<Integer> added =
+                IntStream.range(servers, servers + machines).boxed().toList();
+        servers += machines;
+        List<List<Integer>> bySite = IntStream.range(0, 3)
+                .mapToObj(site ->
+                        shuffled(added.stream().filter(i -> i % 3 == site).toList()))
+                .toList();
+        edit(edit -> added.forEach(i -> {
+            String site = SITES.get(i % 3);
+            Server server = new Server("s" + i, site, "m" + i, "", "", "", 0);
+            edit.put(new Enrolment(server, Enrolment.State.ACTIVE, "0.2.0"));
+            List<String> copies = new ArrayList<>(List.of(server.id()));
+            for (int on = 1; on < 3; on++) {
+                List<Integer> there = bySite.get((i + on) % 3);
+                copies.add("s" + there.get((i / 3 + on) % there.size()));
+            }
+            edit.put(Shard.of(i + 1, site, false, server.id(), copies));
+        }));
+    }
+
+    /** Drains all but the first servers, whose copies go to those that stay at the same site. */
+    void drainTo(int staying) {
+        edit(edit -> {
+            IntStream.range(staying, servers)
+                    .forEach(i -> edit.put(catalog.requireServer("s" + i).in(Enrolment.State.DRAINING)));
+            catalog.dataShards()
+                    .forEach(shard -> edit.put(shard.restingOn(shard.copies().stream()
+                            .map(id -> "s" + Integer.parseInt(id.substring(1)) % staying)
+                            .toList())));
+        });
+    }
+
+    void reshuffle() {
+        for (Kind kind : QUAYMARK) {
+            List<Integer> ranked =
+                    shuffled(IntStream.rangeClosed(1, kind.copies()).boxed().toList());
+            double sum =
+                    ranked.stream().mapToDouble(rank -> Math.pow(rank, -0.99)).sum();
+            for (int copy = 1; copy <= kind.copies(); copy++) {
+                shares.put(kind.name() + "-" + copy, kind.share() * Math.pow(ranked.get(copy - 1), -0.99) / sum);
+            }
+        }
+    }
+
+    void edit(Consumer<Edit> change) {
+        catalog = Catalogs.edited(catalog, change);
+    }
+
+    void run(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            now++;
+            underWay.removeIf(this::ends);
+            for (Decision decision : balancer.review(catalog, measure(), now)) {
+                made.add(new Made(decision, now));
+                underWay.add(made.getLast());
+            }
+        }
+    }
+
+    long decisionsSince(double time) {
+        return made.stream().filter(one -> one.at() > time).count();
+    }
+
+    /** The busiest machine's share of its speed, over the least that any placement could give it. */
+    double excess() {
+        Map<String, Double> cores = cores();
+        double hottestPart = 0;
+        for (Deployment deployment : catalog.deployments().stream().toList()) {
+            for (PartPlace part : deployment.layout().parts()) {
+                hottestPart = Math.max(hottestPart, IDLE_CORES + leading(deployment, part));
+            }
+        }
+        double mean = cores.values().stream().mapToDouble(x -> x).sum()
+                / cores.keySet().stream().mapToDouble(this::speed).sum();
+        return cores.keySet().stream()
+                        .mapToDouble(server -> Objects.requireNonNull(cores.get(server)) / speed(server))
+                        .max()
+                        .orElseThrow()
+                / Math.max(mean, hottestPart);
+    }
+
+    /** By active server. */
+    Map<String, Double> cores() {
+        Map<String, Double> cores = new HashMap<>();
+        catalog.members().stream()
+                .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
+                .forEach(enrolment -> cores.put(enrolment.server().id(), IDLE_CORES));
+        catalog.deployments().stream()
+                .forEach(deployment -> deployment.layout().parts().forEach(part -> {
+                    Shard shard = shard(part.shard());
+                    double following = 1.5 * carried(deployment, part) * CORES_PER_COPY_OF_AN_ITEM;
+                    shard.copies()
+                            .forEach(server -> cores.merge(
+                                    server,
+                                    server.equals(shard.preferred()) ? leading(deployment, part) : following,
+                                    Double::sum));
+                }));
+        return cores;
+    }
+
+    String hottest() {
+        return Collections.max(shares.entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
+
+    String busiest() {
+        return Collections.max(cores().entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
+
+    Layout layout(String connector) {
+        return catalog.requireDeployed(connector).layout();
+    }
+
+    Shard shard(int id) {
+        return Objects.requireNonNull(catalog.shards().get(id));
+    }
+
+    /** Where the part is led. */
+    Server serverOf(PartPlace part) {
+        return catalog.requireServer(shard(part.shard()).preferred()).server();
+    }
+
+    void put(String connector, Layout layout) {
+        edit(edit -> edit.put(new Deployment(connector, Deployment.Stage.RUNNING, layout, null)));
+    }
+
+    private void deploy(String name, Kind kind, int[] turns) {
+        boolean cut = kind.parts().size() > 1;
+        int hub = random.nextInt(2);
+        List<Integer> shards = IntStream.range(0, kind.parts().size())
+                .mapToObj(part -> cut
+                        ? 1 + (hub + part) % 3 + 3 * (turns[(hub + part) % 3]++ % (servers / 3))
+                        : servers - turns[3]++ % servers)
+                .toList();
+        List<PartPlace> parts = shards.stream()
+                .map(shard -> new PartPlace(
+                        shard,
+                        1,
+                        shard.equals(shards.getFirst()) ? shards.subList(1, shards.size()) : shards.subList(0, 1),
+                        new Layout.Ties(cut, false, !cut),
+                        null))
+                .toList();
+        put(
+                name,
+                new Layout(
+                        catalog.version(), "", new Layout.Size(1, 1, 1), parts, Map.of(), List.of(), List.of(), null));
+        parts.forEach(
+                part -> roles.put(List.of(name, part.origin()), kind.parts().get(shards.indexOf(part.shard()))));
+    }
+
+    private boolean ends(Made one) {
+        if (now < one.at() + MOVE_SECONDS) {
+            return false;
+        }
+        switch (one.decision()) {
+            case Decision.Lead lead -> edit(edit -> edit.put(shard(lead.shard()).ledBy(lead.to())));
+            case Decision.Move move -> {
+                if (!movesFail) {
+                    put(move.connector(), layout(move.connector()).moved(move.shard(), move.toShard()));
+                }
+            }
+        }
+        balancer.ended(one.decision(), !movesFail || one.decision() instanceof Decision.Lead, now);
+        return true;
+    }
+
+    private Map<String, ServerLoad> measure() {
+        Map<String, List<ServerLoad.PartLoad>> parts = new HashMap<>();
+        catalog.deployments().stream().forEach(deployment -> {
+            double swing = Math.max(0, 1 + noise * random.nextGaussian());
+            for (PartPlace part : deployment.layout().parts()) {
+                parts.computeIfAbsent(serverOf(part).id(), _ -> new ArrayList<>())
+                        .add(new ServerLoad.PartLoad(
+                                deployment.name(),
+                                deployment.layout().id(),
+                                part.shard(),
+                                traffic(deployment, part, swing),
+                                clientSites.get(deployment.name()),
+                                0,
+                                0,
+                                0));
+            }
+        });
+        Map<String, Set<Integer>> led = catalog.dataShards().stream()
+                .collect(Collectors.groupingBy(Shard::preferred, Collectors.mapping(Shard::id, Collectors.toSet())));
+        Map<String, ServerLoad> loads = new HashMap<>();
+        cores().entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .filter(server -> !silent.contains(server.getKey()))
+                .forEach(server -> loads.put(
+                        server.getKey(),
+                        new ServerLoad(
+                                usage(server.getValue(), speed(server.getKey())),
+                                led.getOrDefault(server.getKey(), Set.of()),
+                                parts.getOrDefault(server.getKey(), List.of()))));
+        return loads;
+    }
+
+    /** Threads wait for their own machine's work, and for whatever else has taken its time. */
+    private Usage usage(double cores, double speed) {
+        double busy = Math.min(cores, speed);
+        double waiting = busy * (0.1 + 0.7 * busy * busy + 1 / speed - 1) * Math.exp(0.3 * random.nextGaussian());
+        return new Usage(2, busy, busy / 4, waiting, 0.05 * random.nextDouble(), random.nextInt(200) == 0 ? 0.5 : 0);
+    }
+
+    private Traffic traffic(Deployment deployment, PartPlace part, double swing) {
+        Role role = role(deployment, part);
+        double all = swing * rate(deployment);
+        double operations = all * (role.puts() + role.takes());
+        return new Traffic(
+                all * role.puts(),
+                all * role.takes(),
+                role.neighbours() == 1 ? 0 : all * (1 + role.takes()),
+                operations + 2 * all * role.takes(),
+                Math.min(operations, 70.0 * role.clients()),
+                operations * ITEM_BYTES,
+                swing * carried(deployment, part) * ITEM_BYTES);
+    }
+
+    private double leading(Deployment deployment, PartPlace part) {
+        Role role = role(deployment, part);
+        return CORES_PER_CLIENT * role.clients() * Math.min(1, rate(deployment) / 200)
+                + CORES_PER_COPY_OF_AN_ITEM
+                        * (rate(deployment) * (role.puts() + role.takes())
+                                + carried(deployment, part) * (2 + role.neighbours()));
+    }
+
+    private double carried(Deployment deployment, PartPlace part) {
+        Role role = role(deployment, part);
+        return rate(deployment) * (role.takes() > 0 ? 1 : role.puts());
+    }
+
+    private Role role(Deployment deployment, PartPlace part) {
+        return Objects.requireNonNull(roles.get(List.of(deployment.name(), part.origin())));
+    }
+
+    private double rate(Deployment deployment) {
+        return rate * shares.getOrDefault(deployment.name(), 0.0);
+    }
+
+    private double speed(String server) {
+        return speeds.getOrDefault(server, 1.0);
+    }
+
+    private <T> List<T> shuffled(List<T> items) {
+        List<T> copy = new ArrayList<>(items);
+        Collections.shuffle(copy, random);
+        return copy;
+    }
+}
