@@ -47,6 +47,8 @@ public interface Admin {
 
     void remove(long deployment, Runnable saved);
 
+    Mover mover();
+
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */
     List<PartReport> report();
 

@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import java.util.function.IntUnaryOperator;
 import java.util.List;
 
 /**
@@ -9,6 +10,14 @@ import java.util.List;
  *     cannot be reached
  */
 public record Explanation(int askShard, List<Cause> causes) {
+    public Explanation withShards(IntUnaryOperator shard) {
+        return new Explanation(
+                shard.applyAsInt(askShard),
+                causes.stream()
+                        .map(cause -> new Cause(cause.kind(), shard.applyAsInt(cause.shard()), cause.name()))
+                        .toList());
+    }
+
     /**
      * One thing that is missing. For a full or empty buffer, asking about its other end leads further.
      *

@@ -25,14 +25,15 @@ class LayersTest {
             layer("store", ""),
             layer("link", "proto store"),
             layer("turn", "store link"),
-            layer("part", "store turn"),
+            layer("part", "proto store turn"),
             layer("end", "proto store link turn part"),
             layer("port", "store turn part end"),
             layer("buffer", "proto store link turn part end"),
             layer("commit", "proto store link turn part end port"),
             layer("negotiate", "proto store link turn part end port commit"),
             layer("deploy", "store turn"),
-            layer("shard", "proto store link turn part end port buffer commit negotiate deploy"));
+            layer("move", "proto store link turn part deploy"),
+            layer("shard", "proto store link turn part end port buffer commit negotiate deploy move"));
 
     private static final JavaClasses ENGINE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

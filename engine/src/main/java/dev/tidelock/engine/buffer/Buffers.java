@@ -18,9 +18,6 @@ public final class Buffers {
         Rings.mark(ends);
     }
 
-    public List<Integer> peers() {
-        return halves.values().stream().map(half -> half.peer).toList();
-    }
 
     public boolean haveItemsOnTheirWay() {
         return halves.values().stream().anyMatch(BufferHalf::hasItemsOnTheirWay);

@@ -142,7 +142,7 @@ public final class Coordinator {
 
     /** Answers a participant's new leader, and gives up the rounds that count on a vote which it will never hear of. */
     void returnCopies(RoundId mark, long participantTerm, List<Integer> routeBack) {
-        if (mark.term() <= context.self.term()) {
+        if (mark.term() <= region.part.self.term()) {
             earlyVotes.fence(routeBack.getLast(), participantTerm);
             undecided.values().forEach(this::dropFencedVotes);
             earlyVotes.returnCopies(mark, participantTerm, routeBack);
@@ -192,7 +192,7 @@ public final class Coordinator {
     }
 
     private Round open() {
-        Round round = new Round(context.newRound(region.id), context.nowNanos);
+        Round round = new Round(context.newRound(region.id, region.part.self), context.nowNanos);
         undecided.put(round.id.number(), round);
         opened.add(round);
         context.count(Counter.ROUNDS);
@@ -378,11 +378,11 @@ public final class Coordinator {
     }
 
     private boolean isOwn(RoundId id) {
-        return Chain.of(id).equals(context.self);
+        return Chain.of(id).equals(region.part.self);
     }
 
     /** Whether the round may yet be committed by this leader or a later one. */
     private boolean mayYetCommit(RoundId id) {
-        return id.term() > context.self.term() || (isOwn(id) && undecided.containsKey(id.number()));
+        return id.term() > region.part.self.term() || (isOwn(id) && undecided.containsKey(id.number()));
     }
 }

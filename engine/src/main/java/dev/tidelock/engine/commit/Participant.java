@@ -98,7 +98,7 @@ final class Participant {
         ask.schedule();
         if (pledges.admit(round, share.record.route(), share.holds)) {
             context.count(Counter.EARLY_VOTES);
-            vote(share, prefix, context.self.term(), votesLast);
+            vote(share, prefix, region.part.self.term(), votesLast);
         } else {
             context.afterCommit(() -> vote(share, prefix, 0, votesLast));
         }
@@ -146,7 +146,7 @@ final class Participant {
 
     /** An answer to an earlier term may lack what that term's successor went on to vote for. */
     void copiesReturned(int coordinator, long participantTerm, ByteString copies) {
-        PledgeRecovery recovery = participantTerm == context.self.term() ? recoveries.remove(coordinator) : null;
+        PledgeRecovery recovery = participantTerm == region.part.self.term() ? recoveries.remove(coordinator) : null;
         if (recovery != null) {
             recovery.finish(copies);
         }

@@ -49,7 +49,7 @@ final class PledgeRecovery {
         if (ports.stream().noneMatch(LiveEnd::isHeld)) {
             region.context.count(Counter.PLEDGE_RECOVERIES);
             relay.askCoordinator(
-                    Wire.notice(Messages.Notice.Kind.RECOVERY, mark).setParticipantTerm(region.context.self.term()),
+                    Wire.notice(Messages.Notice.Kind.RECOVERY, mark).setParticipantTerm(region.part.self.term()),
                     route);
         }
     }

@@ -20,7 +20,7 @@ final class Relay {
     Relay(Region region, Topology topology) {
         this.topology = topology;
         this.region = region;
-        this.shard = region.context.shard();
+        this.shard = region.part.self.shard();
     }
 
     /** Passes each neighbour the shares that lie behind it. */

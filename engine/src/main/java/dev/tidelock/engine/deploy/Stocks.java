@@ -46,6 +46,17 @@ public final class Stocks {
         return stocks;
     }
 
+    /** All that the part holds now, its unfinished rounds included, for the same part on another shard. */
+    public static Shipment copy(PartStore part) {
+        List<Iterable<Effect>> runs = new ArrayList<>();
+        part.describeContents(() -> {
+            List<Effect> run = new ArrayList<>();
+            runs.add(run);
+            return run::add;
+        });
+        return new Packing(runs);
+    }
+
     /** Null if a move asks for what the part does not have. */
     public static @Nullable Shipment export(PartStore part, List<Move> moves) {
         Map<Key, EndStore> ends = new HashMap<>();

@@ -96,6 +96,8 @@ public abstract class Region {
 
     public void sendAlong(List<Integer> way, Messages.Message.Builder message, Urgency urgency) {
         context.links.sendAlong(
-                way, message.setDeployment(part.deployment()).setRegion(id).build(), urgency);
+                part.whereabouts.shardsAlong(way),
+                part.whereabouts.address(message.setRegion(id), way.getFirst()),
+                urgency);
     }
 }

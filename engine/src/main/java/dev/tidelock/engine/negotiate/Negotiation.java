@@ -40,7 +40,7 @@ public final class Negotiation {
 
     public View view() {
         if (view == null) {
-            view = new View(region.context.self, subtree.pieces());
+            view = new View(region.part.self, subtree.pieces());
         }
         return view;
     }
@@ -90,9 +90,6 @@ public final class Negotiation {
         return tree.path();
     }
 
-    public Set<Integer> neighbours() {
-        return tree.neighbours();
-    }
 
     public void greet(int neighbour) {
         if (tree.neighbours().contains(neighbour)) {

@@ -84,10 +84,6 @@ public final class Budget {
         return (bytes - limitBytes) / notchBytes >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER;
     }
 
-    public void countSavedPuts(long moreBytes) {
-        savedPutBytes += moreBytes;
-    }
-
     /**
      * Saved puts outlive their connections, which are what bounds other waiting puts. They have a quarter of the limit to
      * themselves, and as much again for connectors that have little waiting and for puts that others wait behind.
@@ -120,6 +116,7 @@ public final class Budget {
         private final long[] ownModestBytes = new long[Kind.values().length];
         private long ownBytes;
         private long savedBytes;
+        private long ownSavedPutBytes;
         private boolean open = true;
 
         Account(Sharing sharing) {
@@ -136,11 +133,19 @@ public final class Budget {
             return shortage(kind) >= NOTCHES_UNTIL_CLOSED;
         }
 
+        public void countSavedPuts(long moreBytes) {
+            if (open) {
+                ownSavedPutBytes += moreBytes;
+                savedPutBytes += moreBytes;
+            }
+        }
+
         /** The part has dropped its items, and takes no more. */
         public void close() {
             for (Kind kind : Kind.values()) {
                 add(kind, -ownBytes, -ownModestBytes[kind.index]);
             }
+            countSavedPuts(-ownSavedPutBytes);
             open = false;
             accounts.remove(this);
             heldBack.removeAll(occupants);

@@ -1,5 +1,8 @@
 package dev.tidelock.engine.part;
 
+import dev.tidelock.engine.turn.Chain;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.store.Effect;
@@ -21,6 +24,11 @@ public final class LivePart {
 
     public final Context context;
     public final PartStore store;
+    public final Whereabouts whereabouts;
+
+    /** Each move raises the term, so the other parts take it for a failover. */
+    public final Chain self;
+
     public final Budget budget;
     public final Budget.Account account;
     public final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
@@ -33,6 +41,7 @@ public final class LivePart {
 
     private final Set<Chore> resting = new LinkedHashSet<>();
     private final Chore rest;
+    private @Nullable Consumer<Effect> tap;
     private long idleSteps;
     private boolean removed;
 
@@ -40,6 +49,9 @@ public final class LivePart {
         this.context = context;
         this.budget = budget;
         this.store = store;
+        this.whereabouts = new Whereabouts(store);
+        Effect.Locate own = store.location();
+        this.self = new Chain(own.origin(), ((long) own.moves() << Integer.SIZE) + context.term());
         store.sharing().count(store.ends());
         this.account = budget.new Account(store.sharing());
         this.changedInRecord = new long[store.ends().size()];
@@ -57,11 +69,20 @@ public final class LivePart {
 
     /** Whether it still talks to its neighbours, as a frozen part must until its rounds are over. */
     public boolean isAlive() {
-        return store.stage() != Stage.DISCARDED && !removed;
+        return store.stage() != Stage.DISCARDED && store.stage() != Stage.LEFT && !removed;
+    }
+
+    /** Gives the listener every effect from now on. */
+    public void tap(@Nullable Consumer<Effect> listener) {
+        tap = listener;
     }
 
     public void write(Effect effect) {
+        checkState(!removed, "%s changes a part that is gone", effect);
         context.journal.write(store, effect);
+        if (tap != null) {
+            tap.accept(effect);
+        }
         int changedEnd = switch (effect) {
             case Effect.Use use -> use.end();
             case Effect.AddClient add -> add.end();
@@ -78,8 +99,8 @@ public final class LivePart {
         return context.isSaved(changedInRecord[end]);
     }
 
-    public void remove() {
-        write(new Effect.Remove());
+    /** This leader has let go of the part, which must not change any more. */
+    public void close() {
         removed = true;
     }
 

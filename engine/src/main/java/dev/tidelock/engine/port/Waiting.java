@@ -126,7 +126,7 @@ public final class Waiting {
     private void weigh(Value value, int sign) {
         part.waitingBytes += (long) sign * value.size();
         if (saved) {
-            part.budget.countSavedPuts(sign * ((long) value.size() + SAVED_PUT_BYTES));
+            part.account.countSavedPuts(sign * ((long) value.size() + SAVED_PUT_BYTES));
         }
     }
 

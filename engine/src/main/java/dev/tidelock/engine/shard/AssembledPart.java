@@ -93,7 +93,7 @@ final class AssembledPart {
         if (store.stage() == stage || !live.isAlive()) {
             return;
         }
-        if (stage == Stage.DISCARDED) {
+        if (stage == Stage.DISCARDED || stage == Stage.LEFT) {
             live.account.close();
         }
         forEachClient(ClientLane::saveChanges);
@@ -109,16 +109,19 @@ final class AssembledPart {
         regions.values().forEach(Region::schedule);
     }
 
-    void remove() {
-        enter(Stage.DISCARDED);
-        live.remove();
+    /** Takes in news of where a part of the connector is. */
+    void locate(Effect.Locate location) {
+        Effect.Locate known = store.location(location.origin());
+        if (location.moves() < known.moves() || location.equals(known)) {
+            return;
+        }
+        live.write(location);
+        if (location.moves() > known.moves()) {
+            lose(location.origin());
+            greet(location.origin());
+        }
     }
 
-    Set<Integer> neighbours() {
-        Set<Integer> neighbours = new TreeSet<>(buffers.peers());
-        regions.values().forEach(region -> neighbours.addAll(region.negotiation.neighbours()));
-        return neighbours;
-    }
 
     void greet(int neighbour) {
         regions.values().forEach(region -> region.negotiation.greet(neighbour));
@@ -129,12 +132,32 @@ final class AssembledPart {
         regions.values().forEach(region -> region.negotiation.lose(neighbour));
     }
 
-    void receive(int neighbour, Messages.Message message) {
+    /** Phase 2's messages name their own routes, and are safe whoever brings them. Others must be for this very stay. */
+    void receive(int peer, Messages.Message message) {
+        AssembledRegion region = regions.get(message.getRegion());
+        if (message.hasPrepare() && region != null) {
+            region.commit.receive(message.getPrepare());
+        } else if (message.hasNotice() && region != null) {
+            region.commit.receive(message.getNotice());
+        } else if (!message.hasPrepare() && !message.hasNotice() && live.whereabouts.isAddressee(message)) {
+            hear(peer, message);
+        }
+    }
+
+    /** A neighbour that has moved says so with its first message. */
+    private void hear(int peer, Messages.Message message) {
+        int moves = message.getSender().getMoves();
+        int neighbour = moves == 0 ? peer : message.getSender().getOrigin();
+        int known = store.location(neighbour).moves();
+        if (moves < known) {
+            return;
+        }
+        if (moves > known) {
+            locate(new Effect.Locate(neighbour, moves, peer, peer));
+        }
         switch (message.getBodyCase()) {
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
-            case PREPARE -> region(message.getRegion()).commit.receive(message.getPrepare());
-            case NOTICE -> region(message.getRegion()).commit.receive(message.getNotice());
             default -> region(message.getRegion()).negotiation.receive(neighbour, message);
         }
     }

@@ -1,5 +1,9 @@
 package dev.tidelock.engine.shard;
 
+import dev.tidelock.engine.part.Whereabouts;
+import dev.tidelock.engine.move.Moves;
+import dev.tidelock.engine.Mover;
+import static java.util.Objects.requireNonNull;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
@@ -37,13 +41,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The deployments on one leader: adds and removes them, and passes each what its neighbours say. */
-final class Parts implements Admin, Links.Listener {
+final class Parts implements Admin, Links.Listener, Moves.Residents {
     /** Up to this much, a stopped part's outcomes are cheaper to keep alone than with the part. */
     private static final long LIGHT_BYTES = 256 << 10;
 
     final Context context;
     private final Budget budget;
     private final Arrivals arrivals;
+    private final Moves moves;
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
 
@@ -51,7 +56,11 @@ final class Parts implements Admin, Links.Listener {
         context = new Context(store, term, nowNanos, this);
         budget = new Budget(context);
         arrivals = new Arrivals(context.journal, this::start);
+        moves = new Moves(context, this);
         for (PartStore part : store.parts()) {
+            if (moves.recover(part)) {
+                continue;
+            }
             if (part.stage() == Stage.FILLING) {
                 arrivals.recover(part);
             } else {
@@ -73,22 +82,65 @@ final class Parts implements Admin, Links.Listener {
 
     @Override
     public void linkUp(int peer) {
-        alive().forEach(part -> part.greet(peer));
+        alive().forEach(part -> part.live.whereabouts.neighboursAt(peer).forEach(part::greet));
+        moves.linkChanged(peer);
     }
 
     @Override
     public void linkDown(int peer) {
         context.count(Counter.LINKS_LOST);
-        alive().forEach(part -> part.lose(peer));
+        alive().forEach(part -> part.live.whereabouts.neighboursAt(peer).forEach(part::lose));
+        moves.linkChanged(peer);
     }
 
     /** A part that is installed later greets its neighbours, so nothing is lost by dropping what comes before. */
     @Override
     public void receive(int peer, Messages.Message message) {
         AssembledPart part = parts.get(message.getDeployment());
-        if (part != null && part.live.isAlive()) {
+        if (message.hasTransfer() || message.hasReceipt()) {
+            moves.receive(peer, message);
+        } else if (part != null && part.live.isAlive()) {
             part.receive(peer, message);
         }
+    }
+
+    @Override
+    public Mover mover() {
+        return moves;
+    }
+
+    @Override
+    public @Nullable LivePart find(long deployment) {
+        AssembledPart part = parts.get(deployment);
+        return part == null ? null : part.live;
+    }
+
+    @Override
+    public void start(PartStore store) {
+        AssembledPart part = add(store);
+        keepLinks();
+        part.live.whereabouts.neighbours().forEach(part::greet);
+    }
+
+    @Override
+    public void seal(long deployment) {
+        AssembledPart part = requireNonNull(parts.get(deployment));
+        part.enter(Stage.LEFT);
+        letGo(part);
+    }
+
+    @Override
+    public void relocate(long deployment, Effect.Locate location) {
+        change(deployment, () -> {}, part -> part.locate(location));
+    }
+
+    @Override
+    public void keepLinks() {
+        Set<Integer> peers = new TreeSet<>();
+        moves.peers().forEach(peers::add);
+        alive().forEach(part -> part.live.whereabouts.peers().forEach(peers::add));
+        peers.remove(context.shard());
+        context.links.keep(peers, context.nowNanos);
     }
 
     @Override
@@ -158,6 +210,7 @@ final class Parts implements Admin, Links.Listener {
     @Override
     public void remove(long deployment, Runnable saved) {
         arrivals.remove(deployment);
+        moves.remove(deployment);
         change(deployment, saved, this::remove);
     }
 
@@ -184,12 +237,15 @@ final class Parts implements Admin, Links.Listener {
     @Override
     public Explanation why(long deployment, int region, int shard, End.Kind kind, String name) {
         AssembledPart part = parts.get(deployment);
-        return part == null || !part.live.isRunning()
-                ? new Explanation(
-                        -1,
-                        List.of(new Explanation.Cause(
-                                Explanation.Kind.STRUCTURE, context.shard(), "the connector is being changed")))
-                : Inspection.why(part.region(region), shard, kind, name);
+        if (part == null || !part.live.isRunning()) {
+            return new Explanation(
+                    -1,
+                    List.of(new Explanation.Cause(
+                            Explanation.Kind.STRUCTURE, context.shard(), "the connector is being changed")));
+        }
+        Whereabouts whereabouts = part.live.whereabouts;
+        return Inspection.why(part.region(region), whereabouts.originAt(shard), kind, name)
+                .withShards(whereabouts::shardOf);
     }
 
     @Override
@@ -221,14 +277,15 @@ final class Parts implements Admin, Links.Listener {
         context.afterCommit(saved);
     }
 
-    private void start(PartStore store) {
-        AssembledPart part = add(store);
-        keepLinks();
-        part.neighbours().forEach(part::greet);
-    }
 
     private void remove(AssembledPart part) {
-        part.remove();
+        part.enter(Stage.DISCARDED);
+        part.live.write(new Effect.Remove());
+        letGo(part);
+    }
+
+    private void letGo(AssembledPart part) {
+        part.live.close();
         parts.remove(part.live.deployment());
         byConnector.computeIfPresent(part.store.part().connector(), (_, deployments) -> {
             deployments.remove(part);
@@ -249,9 +306,4 @@ final class Parts implements Admin, Links.Listener {
         return parts.values().stream().filter(part -> part.live.isAlive()).toList();
     }
 
-    private void keepLinks() {
-        Set<Integer> neighbours = new TreeSet<>();
-        alive().forEach(part -> neighbours.addAll(part.neighbours()));
-        context.links.keep(neighbours, context.nowNanos);
-    }
 }

@@ -23,6 +23,15 @@ public sealed interface Effect {
 
     record Remove() implements Effect {}
 
+    /**
+     * Says where one of the connector's parts is, which may be this one. Without it, a part is on its origin.
+     *
+     * @param origin the shard on which it was deployed
+     * @param moves how many moves took it to {@code shard}
+     * @param other the shard at the other end of a move that is under way, or else {@code shard}
+     */
+    record Locate(int origin, int moves, int shard, int other) implements Effect {}
+
     /** Keeps the stock of a port that this deployment no longer has. */
     record Orphan(End.Kind kind, String name, long items, ByteString state) implements Effect {}
 

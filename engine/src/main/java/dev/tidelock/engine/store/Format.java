@@ -39,6 +39,7 @@ public final class Format {
     // From WAITING_VERSION on.
     static final int AWAIT = 22;
     static final int WITHDRAW = 23;
+    static final int LOCATE = 24;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -28,6 +29,7 @@ public final class PartStore {
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final Map<Integer, Effect.Pledge> pledges = new LinkedHashMap<>();
     private final Map<Coordinator, RoundId> marks = new LinkedHashMap<>();
+    private final Map<Integer, Effect.Locate> locations = new LinkedHashMap<>(0);
     private final List<Effect.Orphan> orphans = new ArrayList<>();
     private final Sharing sharing = new Sharing();
     private Stage stage = Stage.RUNNING;
@@ -57,6 +59,21 @@ public final class PartStore {
 
     public Stage stage() {
         return stage;
+    }
+
+    /** Of the connector's parts that have moved or may. */
+    public Collection<Effect.Locate> locations() {
+        return locations.values();
+    }
+
+    public Effect.Locate location(int origin) {
+        Effect.Locate known = locations.get(origin);
+        return known == null ? new Effect.Locate(origin, 0, origin, origin) : known;
+    }
+
+    /** Of this part. */
+    public Effect.Locate location() {
+        return location(part().shard());
     }
 
     public Sharing sharing() {
@@ -127,6 +144,7 @@ public final class PartStore {
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Orphan orphan -> orphans.add(orphan);
+            case Effect.Locate locate -> locations.put(locate.origin(), locate);
             case Effect.Enter enter -> stage = enter.stage();
             default -> throw new IllegalArgumentException("not an effect on a part: " + effect);
         }
@@ -144,12 +162,19 @@ public final class PartStore {
     void describe(Consumer<Effect> out) {
         out.accept(install);
         out.accept(new Effect.Enter(stage));
+        locations().forEach(out);
+        describeContents(() -> out);
+    }
+
+    /** Gives the effects that fill the part, in runs that do not depend on each other. */
+    public void describeContents(Supplier<Consumer<Effect>> runs) {
         Set<Items> described = new HashSet<>();
         for (EndStore end : ends) {
             if (described.add(end.items())) {
-                end.describe(end.items().start(), out);
+                end.describe(end.items().start(), runs.get());
             }
         }
+        Consumer<Effect> out = runs.get();
         orphans.forEach(out);
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));

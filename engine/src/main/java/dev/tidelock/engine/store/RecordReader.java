@@ -104,6 +104,7 @@ public final class RecordReader {
                 yield new Effect.Install(Json.read(json, Part.class), json);
             }
             case Format.ENTER -> new Effect.Enter(Stage.valueOf(in.readString()));
+            case Format.LOCATE -> new Effect.Locate(small(), small(), small(), small());
             case Format.REMOVE -> new Effect.Remove();
             case Format.ORPHAN ->
                 new Effect.Orphan(End.Kind.valueOf(in.readString()), in.readString(), number(), in.readBytes());

@@ -48,7 +48,7 @@ public final class RecordWriter {
                     || effect instanceof Effect.Unpledge
                     || effect instanceof Effect.PrepareCopy) {
                 version = Math.max(version, Format.PLEDGES_VERSION);
-            } else if (effect instanceof Effect.Await || effect instanceof Effect.Withdraw) {
+            } else if (effect instanceof Effect.Await || effect instanceof Effect.Withdraw || effect instanceof Effect.Locate) {
                 version = Format.WAITING_VERSION;
             }
         } catch (IOException e) {
@@ -140,6 +140,7 @@ public final class RecordWriter {
                 numbers(Format.ENTER);
                 out.writeStringNoTag(enter.stage().name());
             }
+            case Effect.Locate at -> numbers(Format.LOCATE, at.origin(), at.moves(), at.shard(), at.other());
             case Effect.Remove _ -> numbers(Format.REMOVE);
             case Effect.Orphan orphan -> {
                 numbers(Format.ORPHAN);

@@ -6,6 +6,8 @@ public enum Stage {
     FILLING,
     RUNNING,
     FROZEN,
+    /** It belongs to another shard for good, and is kept unchanged until that has saved it. */
+    LEFT,
     /** Frozen for good, and only its ports have anything to export. */
     DISCARDED
 }

@@ -31,7 +31,7 @@ public final class Store {
         return stepLimit;
     }
 
-    /** Counts the parts that were installed in this object. It is not saved. */
+    /** Counts the parts that were installed in this object, and those that have been filled. It is not saved. */
     public long installs() {
         return installs;
     }
@@ -63,6 +63,10 @@ public final class Store {
             case Effect.Remove _ -> {
                 parts.remove(requireNonNull(selected).part().deployment());
                 selected = null;
+            }
+            case Effect.Enter enter -> {
+                installs += enter.stage() == Stage.RUNNING && requireNonNull(selected).stage() == Stage.FILLING ? 1 : 0;
+                requireNonNull(selected).apply(effect);
             }
             default -> requireNonNull(selected).apply(effect);
         }

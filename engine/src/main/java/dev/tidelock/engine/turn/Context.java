@@ -18,7 +18,6 @@ public final class Context {
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final int LINGERING_BYTES = 64 << 10;
 
-    public final Chain self;
     public final Journal journal;
     public final Links links;
     public final Timers timers = new Timers();
@@ -43,6 +42,8 @@ public final class Context {
     /** Far enough back that whatever has waited since before this term still has a positive ticket. */
     private final long ticketOriginNanos;
 
+    private final int shard;
+    private final long term;
     private List<Runnable> afterCommit = new ArrayList<>();
     private boolean recordIsUrgent;
     private long lingerUntilNanos = Long.MAX_VALUE;
@@ -53,7 +54,8 @@ public final class Context {
     public long nowNanos;
 
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {
-        this.self = new Chain(store.shard(), term);
+        this.shard = store.shard();
+        this.term = term;
         this.journal = new Journal(store);
         this.links = new Links(store.shard(), term, listener);
 
@@ -62,7 +64,11 @@ public final class Context {
     }
 
     public int shard() {
-        return self.shard();
+        return shard;
+    }
+
+    public long term() {
+        return term;
     }
 
     /** The clock by which requests are served longest-waiting first. It follows the time, and never gives a tie. */
@@ -71,7 +77,7 @@ public final class Context {
         return tickets;
     }
 
-    public RoundId newRound(int region) {
+    public RoundId newRound(int region, Chain self) {
         return new RoundId(region, self.shard(), self.term(), ++rounds);
     }
 
