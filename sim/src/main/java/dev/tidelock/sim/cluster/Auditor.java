@@ -1,5 +1,9 @@
 package dev.tidelock.sim.cluster;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -53,14 +57,31 @@ final class Auditor {
                 .findFirst();
     }
 
+    /** Whether this is the copy of its part that counts. One that has left does until the next has saved its start. */
+    boolean isOwner(PartStore part) {
+        return owner(part.part().shard(), part.part().deployment()).orElse(null) == part;
+    }
+
     void apply(int shard, ByteString record) {
         Store store = saved(shard);
+        List<PartStore> left =
+                store.parts().stream().filter(part -> part.stage() == Stage.LEFT).toList();
         RecordReader.read(record, effect -> {
             switch (effect) {
                 case Effect.Select select -> deployment = select.deployment();
                 case Effect.Install install -> deployment = install.part().deployment();
                 case Effect.ReserveSteps _ -> {}
-                default -> check(store.part(deployment), effect);
+                default -> {
+                    PartStore part = store.part(deployment);
+                    if (left.contains(part)) {
+                        checkState(effect instanceof Effect.Remove, "%s changes a part that has left", effect);
+                        checkState(!isOwner(part), "a part was erased before its target had saved it");
+                    } else if (isArriving(part)) {
+                        checkArrival(shard, part, effect);
+                    } else {
+                        check(part, effect);
+                    }
+                }
             }
             store.apply(effect);
         });
@@ -80,6 +101,39 @@ final class Auditor {
         checkState(told.equals(saved), "%s was told %s of seq %s, but the logs have %s", client, told, seq, saved);
     }
 
+    private Optional<PartStore> owner(int origin, long of) {
+        return copies(of)
+                .filter(part -> part.part().shard() == origin)
+                .max(Comparator.comparingInt(part -> part.location().moves()));
+    }
+
+    private Stream<PartStore> copies(long of) {
+        return stores.keySet().stream().flatMap(shard -> saved(shard, of).stream()).filter(part -> !isArriving(part));
+    }
+
+    private static boolean isArriving(PartStore part) {
+        return part.stage() == Stage.FILLING && part.location().moves() > 0;
+    }
+
+    /** A part that starts on its new shard must have left the old one for this, and hold exactly what it left with. */
+    private void checkArrival(int shard, PartStore part, Effect effect) {
+        if (effect instanceof Effect.Enter) {
+            PartStore before = owner(part.part().shard(), deployment).orElseThrow();
+            checkState(
+                    before.stage() == Stage.LEFT
+                            && before.location().other() == shard
+                            && before.location().moves() + 1 == part.location().moves(),
+                    "a part has two owners");
+            checkState(contents(before).equals(contents(part)), "a part left with %s, and came with %s", contents(before), contents(part));
+        }
+    }
+
+    private static List<Effect> contents(PartStore part) {
+        List<Effect> effects = new ArrayList<>();
+        part.describeContents(() -> effects::add);
+        return effects;
+    }
+
     private void check(PartStore part, Effect effect) {
         switch (effect) {
             case Effect.Use use -> {
@@ -97,7 +151,7 @@ final class Auditor {
                 forEachShare(commit.round(), (participant, share) -> settle(participant, share, commit.prefix()));
             }
             case Effect.PrepareCopy copy ->
-                saved(copy.shard(), deployment).ifPresent(participant -> settle(participant, copy));
+                owner(copy.shard(), deployment).ifPresent(participant -> settle(participant, copy));
             case Effect.Resolve resolve -> {
                 checkState(
                         resolve.prefix() == 0 || prefixes.containsKey(round(resolve.round())),
@@ -113,7 +167,7 @@ final class Auditor {
                 part.prepareCopies().stream()
                         .filter(copy -> copy.round().equals(settle.round()))
                         .forEach(copy -> checkState(
-                                saved(copy.shard(), deployment).stream()
+                                owner(copy.shard(), deployment).stream()
                                         .noneMatch(participant -> participant.isAboveMark(copy.round())),
                                 "%s was forgotten before its participant had saved it",
                                 copy));
@@ -165,12 +219,9 @@ final class Auditor {
     }
 
     private void forEachShare(RoundId round, BiConsumer<PartStore, Effect.Prepare> visitor) {
-        for (int shard : stores.keySet()) {
-            saved(shard, deployment)
-                    .ifPresent(part -> part.prepared().stream()
-                            .filter(share -> share.round().equals(round))
-                            .forEach(share -> visitor.accept(part, share)));
-        }
+        copies(deployment).forEach(part -> part.prepared().stream()
+                .filter(share -> share.round().equals(round) && isOwner(part))
+                .forEach(share -> visitor.accept(part, share)));
     }
 
     private void checkSplitBuffers(PartStore part) {
@@ -194,7 +245,7 @@ final class Auditor {
     }
 
     private Optional<Items> items(int shard, long of, Buffer buffer) {
-        return saved(shard, of).filter(part -> part.stage() != Stage.DISCARDED).stream()
+        return owner(shard, of).filter(part -> part.stage() != Stage.DISCARDED).stream()
                 .flatMap(part -> part.ends().stream())
                 .filter(end -> !end.end().kind().port() && end.end().name().equals(buffer.name()))
                 .map(EndStore::items)

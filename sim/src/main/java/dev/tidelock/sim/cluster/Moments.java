@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.engine.store.Stage;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
@@ -26,7 +27,11 @@ final class Moments {
         RECOVERY("participant", "coordinator"),
         COPIES("coordinator", "participant"),
         ITEMS("writing half", "reading half"),
-        CREDIT("reading half", "writing half");
+        CREDIT("reading half", "writing half"),
+ TRANSFER("source", "target"),
+ START("source", "target"),
+ RECEIPT("target", "source"),
+ RUNNING("target", "source");
 
         private final String author;
         private final String addressee;
@@ -66,6 +71,9 @@ final class Moments {
             Map.entry(Effect.Append.class, "reading half's item"),
             Map.entry(Effect.Delivered.class, "writing half's release"));
 
+    private static final String SEAL = "source's seal";
+    private static final String START = "part's start";
+
     private Moments() {}
 
     static Set<String> all() {
@@ -73,11 +81,13 @@ final class Moments {
         for (Talk talk : Talk.values()) {
             for (boolean sending : List.of(true, false)) {
                 all.add(talk.moment(sending, false));
-                all.add(talk.moment(sending, talk != Talk.ITEMS && talk != Talk.CREDIT));
+                all.add(talk.moment(sending, talk.compareTo(Talk.ITEMS) < 0));
             }
         }
         for (Fate fate : Fate.values()) {
             WRITINGS.values().forEach(writing -> all.add(fate.moment(writing)));
+            all.add(fate.moment(SEAL));
+            all.add(fate.moment(START));
         }
         return all;
     }
@@ -86,16 +96,18 @@ final class Moments {
         Set<String> moments = new TreeSet<>();
         RecordReader.read(
                 record,
-                effect -> Optional.ofNullable(WRITINGS.get(effect.getClass()))
+                effect -> writing(effect)
                         .ifPresent(writing -> moments.add(fate.moment(writing))));
         return moments;
     }
 
     static Set<String> ofFrame(int shard, ByteString frame, boolean sending) {
         Set<String> moments = new TreeSet<>();
-        BiConsumer<Talk, List<Integer>> note = (talk, route) ->
-                moments.add(talk.moment(sending, shard != (sending ? route.getFirst() : route.getLast())));
         for (Messages.Message message : Links.read(frame).getMessagesList()) {
+            Messages.Stay own = sending ? message.getSender() : message.getReceiver();
+            int origin = own.getMoves() == 0 ? shard : own.getOrigin();
+            BiConsumer<Talk, List<Integer>> note = (talk, route) ->
+                    moments.add(talk.moment(sending, origin != (sending ? route.getFirst() : route.getLast())));
             switch (message.getBodyCase()) {
                 case PREPARE ->
                     message.getPrepare()
@@ -103,12 +115,22 @@ final class Moments {
                             .forEach(share -> note.accept(Talk.PREPARE, share.getRouteList()));
                 case NOTICE ->
                     note.accept(talk(message.getNotice()), message.getNotice().getRouteList());
-                case ITEMS -> note.accept(Talk.ITEMS, List.of(shard));
-                case CREDIT -> note.accept(Talk.CREDIT, List.of(shard));
+                case ITEMS -> note.accept(Talk.ITEMS, List.of(origin));
+                case CREDIT -> note.accept(Talk.CREDIT, List.of(origin));
+                case TRANSFER -> note.accept(message.getTransfer().getLast() ? Talk.START : Talk.TRANSFER, List.of(origin));
+                case RECEIPT -> note.accept(message.getReceipt().getRunning() ? Talk.RUNNING : Talk.RECEIPT, List.of(origin));
                 default -> {}
             }
         }
         return moments;
+    }
+
+    private static Optional<String> writing(Effect effect) {
+        return Optional.ofNullable(switch (effect) {
+            case Effect.Enter(Stage stage) when stage == Stage.LEFT -> SEAL;
+            case Effect.Enter(Stage stage) when stage == Stage.RUNNING -> START;
+            default -> WRITINGS.get(effect.getClass());
+        });
     }
 
     private static Talk talk(Messages.Notice notice) {

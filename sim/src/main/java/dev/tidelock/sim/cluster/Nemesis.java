@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,9 @@ final class Nemesis {
         }
         if (random.nextInt(4) == 0) {
             faults.add(world.operator::redeploy);
+        }
+        if (random.nextInt(3) == 0) {
+            faults.addAll(Collections.nCopies(3, () -> world.operator.move(true)));
         }
         if (random.nextInt(4) == 0) {
             garble();

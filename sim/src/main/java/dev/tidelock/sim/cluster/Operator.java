@@ -30,7 +30,7 @@ final class Operator {
     private static final long DRAIN_PATIENCE_NANOS = 600 * Clock.MILLISECOND;
 
     /** Something to be done to a part, which answers once it is saved. */
-    private interface Order<T> {
+    interface Order<T> {
         void give(Admin admin, Part part, Consumer<T> answer);
     }
 
@@ -70,6 +70,7 @@ final class Operator {
     private final World world;
     private final Scenario scenario;
     private final SplittableRandom random;
+    private final Relocator relocator;
     private Plan plan;
     private boolean busy;
 
@@ -77,6 +78,7 @@ final class Operator {
         this.world = world;
         this.scenario = scenario;
         this.random = random;
+        this.relocator = new Relocator(world, this, random);
         this.plan = scenario.plan();
     }
 
@@ -87,6 +89,11 @@ final class Operator {
 
     long deployment() {
         return plan.parts().getFirst().deployment();
+    }
+
+    /** Where the present deployment's part of that name runs, as far as clients know. */
+    int shardOf(int origin) {
+        return relocator.shardOf(deployment(), origin);
     }
 
     boolean isBusy() {
@@ -102,6 +109,13 @@ final class Operator {
         if (!busy) {
             busy = true;
             freeze(world.clock.nanos() + DRAIN_PATIENCE_NANOS);
+        }
+    }
+
+    void move(boolean mayCallOff) {
+        if (!busy) {
+            busy = true;
+            relocator.move(plan.parts(), mayCallOff, () -> busy = false);
         }
     }
 
@@ -217,25 +231,39 @@ final class Operator {
     }
 
     private <T> void order(Plan of, Order<T> order, Consumer<List<T>> then) {
+        order(of.parts(), order, then);
+    }
+
+    <T> void order(List<Part> parts, Order<T> order, Consumer<List<T>> then) {
+        if (parts.isEmpty()) {
+            then.accept(List.of());
+        }
         Map<Integer, T> answers = new TreeMap<>();
-        for (Part part : of.parts()) {
+        for (Part part : parts) {
             Consumer<T> answer = value -> {
                 if (answers.putIfAbsent(part.shard(), value) == null
-                        && answers.size() == of.parts().size()) {
+                        && answers.size() == parts.size()) {
                     world.clock.after(0, () -> then.accept(List.copyOf(answers.values())));
                 }
             };
             repeat(
-                    random.nextLong(20 * Clock.MILLISECOND),
                     () -> answers.containsKey(part.shard()),
                     () -> atLeader(part, admin -> order.give(admin, part, answer)));
         }
     }
 
     private void atLeader(Part part, Consumer<Admin> action) {
-        world.shard(part.shard())
+        atLeader(relocator.shardOf(part.deployment(), part.shard()), action);
+    }
+
+    void atLeader(int shard, Consumer<Admin> action) {
+        world.shard(shard)
                 .someLeader()
                 .ifPresent(leader -> leader.input(engine -> action.accept(engine.admin())));
+    }
+
+    void repeat(BooleanSupplier answered, Runnable attempt) {
+        repeat(random.nextLong(20 * Clock.MILLISECOND), answered, attempt);
     }
 
     private void repeat(long delayNanos, BooleanSupplier answered, Runnable attempt) {

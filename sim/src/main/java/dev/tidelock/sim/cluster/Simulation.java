@@ -66,16 +66,24 @@ public final class Simulation {
      *
      * @return empty if the run has fewer moments than that
      */
-    static Optional<Summary> runWithOneFall(Scenario scenario, long seed, int moment, long lingerNanos) {
+    static Optional<Summary> runWithOneFall(Scenario scenario, long seed, boolean moving, int moment, long lingerNanos) {
         Simulation simulation = new Simulation(scenario, new SplittableRandom(seed));
         World world = simulation.world;
         world.tripwire.arm(moment, lingerNanos);
         world.clients.forEach(client -> client.issue(5));
+        if (moving) {
+            world.operator.move(false);
+            for (int wave = 0; wave < 10; wave++) {
+                world.clock.runFor(SECOND / 50);
+                world.clients.forEach(client -> client.issue(1));
+            }
+        }
         // Long enough for idle pledges to end.
         world.clock.runFor(2 * SECOND);
         world.timeoutsAllowed = false;
         boolean fell = !world.tripwire.isArmed();
         world.tripwire.disarm();
+        simulation.awaitOperator();
         Summary summary = simulation.finish();
         return fell ? Optional.of(summary) : Optional.empty();
     }
@@ -104,7 +112,7 @@ public final class Simulation {
     private void awaitOperator() {
         long deadlineNanos = world.clock.nanos() + 2 * SETTLE_NANOS;
         while (world.operator.isBusy()) {
-            checkState(world.clock.nanos() < deadlineNanos, "a redeploy does not end after healing");
+            checkState(world.clock.nanos() < deadlineNanos, "a redeploy or a move does not end after healing");
             world.clock.runFor(SECOND / 50);
         }
     }

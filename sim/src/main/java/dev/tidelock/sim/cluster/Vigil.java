@@ -183,7 +183,7 @@ final class Vigil {
     private Optional<Ledger> ledger(String port, String client) {
         return world.shards.keySet().stream()
                 .flatMap(shard -> world.auditor.saved(shard).parts().stream())
-                .filter(part -> part.stage() != Stage.FILLING)
+                .filter(part -> part.stage() != Stage.FILLING && world.auditor.isOwner(part))
                 .sorted(Comparator.comparingLong(
                         (PartStore part) -> -part.part().deployment()))
                 .flatMap(part -> part.ends().stream())

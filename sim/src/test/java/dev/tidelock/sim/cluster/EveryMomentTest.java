@@ -15,6 +15,8 @@ class EveryMomentTest {
     private static final long LINGER_NANOS = 200 * Clock.MILLISECOND;
     private static final int MOMENTS_AT_A_TIME = 32;
 
+    private static final String OF_A_MOVE = "(source|target|part).*(TRANSFER|START|RECEIPT|RUNNING| seal .*| start .*)";
+
     private static final List<Scenario> SCENARIOS = List.of(
             // A branching tree with relays, and a split buffer behind it.
             Scenario.placed(
@@ -36,7 +38,7 @@ class EveryMomentTest {
         int runs = 0;
         for (Scenario scenario : SCENARIOS) {
             for (long lingerNanos : List.of(0L, LINGER_NANOS)) {
-                List<Simulation.Summary> summaries = sweep(scenario, lingerNanos);
+                List<Simulation.Summary> summaries = sweep(scenario, 1, false, lingerNanos);
                 assertThat(summaries).allMatch(Simulation.Summary::decided);
                 summaries.forEach(summary -> World.addCounts(summary.counters(), totals));
                 runs += summaries.size();
@@ -47,16 +49,32 @@ class EveryMomentTest {
         // These need an earlier fault, so the seeded runs must show those.
         assertThat(totals.keySet())
                 .containsAll(Moments.all().stream()
-                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECOVERY|COPIES)|withdrawal.*"))
+                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECOVERY|COPIES)|withdrawal.*") && !moment.matches(OF_A_MOVE))
                         .toList());
     }
 
-    private static List<Simulation.Summary> sweep(Scenario scenario, long lingerNanos) {
+    /** The seed chooses which part moves: the coordinator, a relay, or one with ports and half of a buffer. */
+    @Test
+    void everyRoleFallsAtEveryMomentOfAMove() {
+        Scenario scenario = Scenario.placed(
+                Scenario.compile("(in, x, z) { sync(in, a) sync(a, m) sync(m, x) fifo<2>(m, z) }"),
+                Map.of("in", 0, "a", 1, "m", 2, "x", 2, "z", 0));
+        Map<String, Long> totals = new TreeMap<>();
+        for (long seed = 1; seed <= 6; seed++) {
+            List<Simulation.Summary> summaries = sweep(scenario, seed, true, seed % 2 * LINGER_NANOS);
+            assertThat(summaries).allMatch(summary -> summary.decided() && summary.counters().containsKey("move"));
+            summaries.forEach(summary -> World.addCounts(summary.counters(), totals));
+        }
+        assertThat(totals.keySet())
+                .containsAll(Moments.all().stream().filter(moment -> moment.matches(OF_A_MOVE)).toList());
+    }
+
+    private static List<Simulation.Summary> sweep(Scenario scenario, long seed, boolean moving, long lingerNanos) {
         List<Simulation.Summary> summaries = new ArrayList<>();
         for (int first = 0; summaries.size() == first; first += MOMENTS_AT_A_TIME) {
             summaries.addAll(IntStream.range(first, first + MOMENTS_AT_A_TIME)
                     .parallel()
-                    .mapToObj(moment -> Simulation.runWithOneFall(scenario, 1, moment, lingerNanos))
+                    .mapToObj(moment -> Simulation.runWithOneFall(scenario, seed, moving, moment, lingerNanos))
                     .flatMap(Optional::stream)
                     .toList());
         }
