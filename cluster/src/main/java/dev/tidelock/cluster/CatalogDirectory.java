@@ -11,9 +11,9 @@ import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.Leaders;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
@@ -22,8 +22,29 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
 
     @Override
     public @Nullable Route port(String connector, String port) {
-        Layout.PortPlace found = places(connector).get(port);
-        return found == null ? null : new Route(found.place().shard(), found.operation());
+        return withPort(
+                connector,
+                port,
+                (layout, found) ->
+                        new Route(view.sightings().shard(layout, found.place().shard()), found.operation()));
+    }
+
+    @Override
+    public CompletableFuture<Void> arrival(String connector, String port) {
+        return Objects.requireNonNullElseGet(
+                withPort(
+                        connector,
+                        port,
+                        (layout, found) ->
+                                view.sightings().arrival(layout, found.place().shard())),
+                () -> CompletableFuture.completedFuture(null));
+    }
+
+    private <T> @Nullable T withPort(String connector, String port, BiFunction<Layout, Layout.PortPlace, T> work) {
+        Deployment deployment = view.get().deployed(connector);
+        Layout.PortPlace found =
+                deployment == null ? null : deployment.layout().ports().get(port);
+        return deployment == null || found == null ? null : work.apply(deployment.layout(), found);
     }
 
     @Override
@@ -36,12 +57,10 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
 
     @Override
     public List<String> ports(String connector) {
-        return List.copyOf(places(connector).keySet());
-    }
-
-    private Map<String, Layout.PortPlace> places(String connector) {
         Deployment deployment = view.get().deployed(connector);
-        return deployment == null ? Map.of() : deployment.layout().ports();
+        return deployment == null
+                ? List.of()
+                : List.copyOf(deployment.layout().ports().keySet());
     }
 
     @Override

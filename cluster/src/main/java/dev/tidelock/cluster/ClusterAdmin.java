@@ -5,6 +5,7 @@ import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -21,6 +22,9 @@ public interface ClusterAdmin {
     Deploy.Reply deploy(Deploy request);
 
     Undeploy.Reply undeploy(Undeploy request);
+
+    /** Returns when the connector runs there. */
+    Move.Reply move(Move request);
 
     Status.Reply status(Status request);
 

@@ -11,6 +11,11 @@ public interface Directory {
     @Nullable
     Route port(String connector, String port);
 
+    /** Completes, on any thread, once the port is not between two shards. This server may never hear that. */
+    default CompletableFuture<Void> arrival(String connector, String port) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** The names of the deployed connectors. */
     List<String> connectors();
 

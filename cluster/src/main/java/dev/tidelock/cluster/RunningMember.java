@@ -12,6 +12,7 @@ import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Gauges;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.cluster.shard.MoveOrders;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Regrouping;
@@ -88,6 +89,7 @@ final class RunningMember implements Member {
         warmUps.serve();
         admin.serve(copies);
         new Orders(copies).serve(calls);
+        new MoveOrders(copies, warmUps, view, leaders).serve(calls);
         new Meter(copies, view, tally).serve(calls);
         new Queries(copies).serve(calls);
         new Taps(self.id(), copies, calls).serve();

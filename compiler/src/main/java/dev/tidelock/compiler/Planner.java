@@ -5,6 +5,7 @@ import dev.tidelock.model.PlacementRule;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a connector into regions and fragments and places them on shards. The same input gives the same plan. */
 public final class Planner {
@@ -29,13 +30,24 @@ public final class Planner {
      */
     public static Plan plan(
             String name, long deployment, Connector connector, List<PlacementRule> rules, List<ShardSlot> slots) {
+        return plan(name, deployment, connector, rules, slots, null);
+    }
+
+    /** @param home the shard for all regions that no rule touches, or null to place them wherever is best */
+    public static Plan plan(
+            String name,
+            long deployment,
+            Connector connector,
+            List<PlacementRule> rules,
+            List<ShardSlot> slots,
+            @Nullable Integer home) {
         ConnectorCheck.validate(connector);
         Shards shards = new Shards(slots);
         Wiring wiring = new Wiring(connector);
         int[] pins = Pins.of(connector, rules, shards);
         Chains chains = new Chains(wiring, pins);
         int[] nodeShards = new RegionCutter(wiring, chains, pins, shards).nodeShards();
-        new RegionSpreader(wiring, chains, shards, nodeShards).placeTheRest();
+        new RegionSpreader(wiring, chains, shards, nodeShards).placeTheRest(home);
         return new Assembler(wiring, chains, shards, nodeShards).assemble(name, deployment);
     }
 }

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places the regions that no rule touches. They gather into clusters along their buffers, the smallest buffers first,
@@ -55,7 +56,7 @@ final class RegionSpreader {
         joined = new DisjointSets(wiring.regionCount);
     }
 
-    void placeTheRest() {
+    void placeTheRest(@Nullable Integer home) {
         int[] free = IntStream.range(0, nodeShards.length).filter(this::isFree).toArray();
         long total = weigh(free);
         boolean large = total >= 2 * MIN_SHARE;
@@ -71,6 +72,9 @@ final class RegionSpreader {
         for (Cluster cluster : clusters.values()) {
             if (!cluster.neighbours.isEmpty() && (!large || cluster.tiedToNeighbour)) {
                 joinNeighbour(cluster);
+            }
+            if (home != null && (cluster.shard == Planner.NOWHERE || !shards.isSiteDurable(cluster.shard))) {
+                cluster.shard = home;
             }
             if (cluster.shard == Planner.NOWHERE) {
                 loose.add(cluster);

@@ -1,7 +1,7 @@
 package dev.tidelock.engine;
 
-import java.util.function.IntUnaryOperator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What an end waits for.

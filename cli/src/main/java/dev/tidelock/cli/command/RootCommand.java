@@ -40,6 +40,7 @@ public final class RootCommand {
             GraphCommand.class,
             DeployCommand.class,
             UndeployCommand.class,
+            MoveCommand.class,
             PutCommand.class,
             TakeCommand.class,
             StatusCommand.class,

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -72,6 +73,12 @@ public final class AdminDesk implements ClusterAdmin {
     public Undeploy.Reply undeploy(Undeploy request) {
         DeployCheck.requireName(request.name());
         return change(Controller.UNDEPLOY, request, DEPLOY_PATIENCE);
+    }
+
+    @Override
+    public Move.Reply move(Move request) {
+        DeployCheck.requireName(request.connector());
+        return change(Controller.MOVE, request, DEPLOY_PATIENCE);
     }
 
     @Override

@@ -24,6 +24,7 @@ public final class CatalogView {
     // Most followers ask for the same span, and a thousand may do so at once.
     private final ConcurrentMap<Span, ByteString> deltas =
             CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
+    private final Sightings sightings = new Sightings();
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
@@ -37,6 +38,10 @@ public final class CatalogView {
     /** {@link Catalog#EMPTY} until this server has found its cluster. */
     public Catalog get() {
         return catalog;
+    }
+
+    public Sightings sightings() {
+        return sightings;
     }
 
     public boolean known() {
@@ -117,6 +122,7 @@ public final class CatalogView {
             woken = changed;
             changed = new CompletableFuture<>();
         }
+        sightings.review(next);
         listeners.forEach(Runnable::run);
         woken.complete(null);
     }

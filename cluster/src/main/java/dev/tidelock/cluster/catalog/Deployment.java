@@ -10,14 +10,27 @@ import org.jspecify.annotations.Nullable;
  * change    RUNNING -> FREEZING -> REPLACING -> RETIRING -> RUNNING
  * undeploy  RUNNING -> STOPPING -> CLEARING -> STOPPED, or RUNNING -> FORCING -> DISCARDING -> CLEARING -> STOPPED
  * give up   INSTALLING -> ABANDONING -> STOPPED
+ * move      RUNNING -> MOVING -> SETTLING -> RUNNING, or MOVING -> STAYING -> RUNNING, or MOVING again if it has left
  * refusal   FREEZING, STOPPING, FORCING -> THAWING -> RUNNING
  * </pre>
  *
  * @param layout the one to which clients are sent
  * @param other while freezing, the layout to come; in later stages, the one before
+ * @param move the one that is under way
  */
 public record Deployment(
-        String name, Stage stage, Layout layout, @Nullable Layout other) {
+        String name,
+        Stage stage,
+        Layout layout,
+        @Nullable Layout other,
+        @Nullable Move move) {
+    /** Of one part, between two shards. */
+    public record Move(int from, int to) {}
+
+    public Deployment(String name, Stage stage, Layout layout, @Nullable Layout other) {
+        this(name, stage, layout, other, null);
+    }
+
     /** What is being done to the connector's parts. */
     public enum Stage {
         /** Starts with only the clients' outcomes of the layout before, if there was one. */
@@ -28,6 +41,11 @@ public record Deployment(
         REPLACING("changing"),
         RETIRING("running"),
         THAWING("changing"),
+        MOVING("moving"),
+        /** The part runs on its new shard, as the layout says. The others are told, and the old copy is erased. */
+        SETTLING("moving"),
+        /** Calls a move off. */
+        STAYING("moving"),
         STOPPING("stopping"),
         FORCING("stopping"),
         DISCARDING("stopping"),
@@ -51,6 +69,11 @@ public record Deployment(
         public boolean settled() {
             return this == RUNNING || this == STOPPED;
         }
+    }
+
+    /** The same move at another stage. */
+    public Deployment moving(Stage next, Layout now) {
+        return new Deployment(name, next, now, null, move);
     }
 
     public Deployment at(Stage next) {

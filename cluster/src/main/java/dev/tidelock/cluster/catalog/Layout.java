@@ -98,6 +98,15 @@ public record Layout(
         return new Layout(id, digest, size, parts, ports, fragments, buffers, server);
     }
 
+    /** @param ties by origin */
+    public Layout withTies(Map<Integer, Ties> ties) {
+        List<PartPlace> tied = parts.stream()
+                .map(part -> new PartPlace(
+                        part.shard(), part.load(), part.neighbours(), ties.get(part.origin()), part.travels()))
+                .toList();
+        return new Layout(id, digest, size, tied, ports, fragments, buffers, keptAt);
+    }
+
     /** This layout after the part on shard {@code from} has moved. */
     public Layout moved(int from, int to) {
         IntUnaryOperator shard = old -> old == from ? to : old;

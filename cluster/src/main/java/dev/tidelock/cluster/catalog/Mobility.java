@@ -2,6 +2,7 @@ package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.cluster.catalog.Layout.PartPlace;
 import dev.tidelock.cluster.catalog.Layout.Ties;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,24 @@ public final class Mobility {
                         .filter(other ->
                                 other.shard() != part.shard() && ties(other).spread())
                         .noneMatch(other -> Objects.equals(machine(catalog, other.shard()), machine(catalog, to.id())));
+    }
+
+    /** Whether it has regions that may run anywhere. Those with copies at one site lie between nodes that asked for that. */
+    public static boolean isLoose(Catalog catalog, PartPlace part) {
+        Shard shard = catalog.shards().get(part.shard());
+        return ties(part).loose() && shard != null && !shard.siteDurable();
+    }
+
+    public static boolean isSpread(PartPlace part) {
+        return ties(part).spread();
+    }
+
+    /** The shards that a server leads unless it has lent them. The one for what no rule ties down comes first. */
+    public static List<Shard> shardsOf(Catalog catalog, String server) {
+        return catalog.dataShards().stream()
+                .filter(shard -> shard.intended().getFirst().equals(server))
+                .sorted(Comparator.comparing(Shard::siteDurable).thenComparing(shard -> !server.equals(shard.home())))
+                .toList();
     }
 
     private static Ties ties(PartPlace part) {

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -54,6 +55,7 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Membership.Remove, Membership.Reply> REMOVE =
             new Method<>("remove-server", Membership.Remove.class, Membership.Reply.class);
 
+    public static final Method<Move, Move.Reply> MOVE = new Method<>("move", Move.class, Move.Reply.class);
     public static final Method<Top, Top.Reply> TOP = new Method<>("top", Top.class, Top.Reply.class);
     public static final Method<Balance, Balance.Reply> BALANCE =
             new Method<>("balancer", Balance.class, Balance.Reply.class);
@@ -70,6 +72,7 @@ public final class Controller implements Copy.CatalogDuty {
             Roster roster,
             Deployer deployer,
             Departures departures,
+            Moves moves,
             Balancing balancing,
             ExecutorService threads) {}
 
@@ -96,6 +99,7 @@ public final class Controller implements Copy.CatalogDuty {
         serve(UNDEPLOY, (term, request) -> term.deployer().undeploy(request));
         serve(DRAIN, (term, request) -> term.departures().drain(request));
         serve(REMOVE, (term, request) -> term.departures().remove(request));
+        serve(MOVE, (term, request) -> term.moves().answer(request));
         serve(TOP, (term, _) -> term.balancing().top());
         serve(BALANCE, (term, request) -> term.balancing().set(request));
         serve(REWRITE, (term, catalog) -> {
@@ -164,17 +168,18 @@ public final class Controller implements Copy.CatalogDuty {
         CatalogWriter writer = new CatalogWriter(machine, group, number);
         Roster roster = new Roster(config, writer, view, absences.sinceNanos());
         Geography geography = new Geography(calls, writer::committed, roster);
-        Deployer deployer = new Deployer(writer, roster, geography, new Rollouts(writer, calls, leaders, threads));
+        Rollouts rollouts = new Rollouts(writer, calls, leaders, threads);
+        Deployer deployer = new Deployer(writer, roster, geography, rollouts);
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
-        Moves moves = new Moves();
+        Moves moves = new Moves(writer, roster, deployer, rollouts, calls, leaders);
         Balancing balancing = new Balancing(writer, calls, moves, geography, threads);
-        current = new Term(writer, roster, deployer, new Departures(writer, view), balancing, threads);
+        current = new Term(writer, roster, deployer, new Departures(writer, view), moves, balancing, threads);
         threads.execute(balancing::run);
         threads.execute(() -> {
             found(writer, group.get().status().members());
             while (!Waiting.stopping()) {
                 absences.tell(writer.committed().copies(Shard.CATALOG), roster::absences);
-                review(writer, repairs, deployer);
+                review(writer, repairs, deployer, moves);
             }
         });
         return () -> {
@@ -197,11 +202,12 @@ public final class Controller implements Copy.CatalogDuty {
         });
     }
 
-    private void review(CatalogWriter writer, Repairs repairs, Deployer deployer) {
+    private void review(CatalogWriter writer, Repairs repairs, Deployer deployer, Moves moves) {
         long version = writer.committed().version();
         try {
             deployer.resume();
             repairs.review();
+            moves.learnTies();
         } catch (ClusterException e) {
             LOG.debug("The review was cut short: {}", e.getMessage());
         } catch (RuntimeException e) {

@@ -10,9 +10,12 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.Planner;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
 /** Answers deploy and undeploy at the catalog's leader. Requests about one name take turns; others run together. */
 final class Deployer {
     private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
+
+    private record Recipe(
+            String name, Connector connector, List<PlacementRule> rules, String digest, Set<String> remoteSites) {}
 
     private record Placed(Definition definition, Layout layout) {}
 
@@ -65,16 +71,17 @@ final class Deployer {
             }
             // Only rules can cut a region, and so give its other nodes a choice of sites.
             Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
+            var recipe = new Recipe(name, request.connector(), request.placement(), digest, remoteSites);
             List<String> difference = new ArrayList<>();
             if (running != null) {
-                Placed unsaved = place(new Edit(writer.committed()), request, digest, remoteSites);
+                Placed unsaved = place(new Edit(writer.committed()), recipe);
                 difference.addAll(difference(request, running.layout(), unsaved.definition()));
                 if (!request.confirm()) {
                     return reply(request, unsaved.layout(), true, false, difference);
                 }
             }
             writer.update(edit -> {
-                Layout layout = place(edit, request, digest, remoteSites).layout();
+                Layout layout = place(edit, recipe).layout();
                 Deployment before = edit.base().deployments().get(name);
                 edit.put(
                         running == null
@@ -118,7 +125,22 @@ final class Deployer {
         });
     }
 
-    private <T> T whenSettled(String name, Supplier<T> work) {
+    /** Deploys a running connector again, to gather it where it is kept. The caller holds its lock. */
+    void placeAgain(String name) {
+        Layout running = writer.committed().requireDeployed(name).layout();
+        Definition definition = writer.definition(running.id());
+        if (definition == null) {
+            throw Rollout.cannotMove(
+                    name, Waiting.unavailable("its definition was lost when the catalog was recovered"));
+        }
+        var recipe = new Recipe(
+                name, definition.connector(), definition.placement(), running.digest(), geography.remoteSites());
+        writer.update(edit -> edit.put(new Deployment(
+                name, Stage.FREEZING, running, place(edit, recipe).layout())));
+        rollouts.finish(name);
+    }
+
+    <T> T whenSettled(String name, Supplier<T> work) {
         Lock lock = locks.get(name);
         lock.lock();
         try {
@@ -131,18 +153,24 @@ final class Deployer {
     }
 
     /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
-    private Placed place(Edit edit, Deploy request, String digest, Set<String> remoteSites) {
-        Slots slots = new Slots(edit.base(), roster, request.name(), request.placement(), remoteSites);
+    private Placed place(Edit edit, Recipe recipe) {
+        Slots slots = new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites());
+        Deployment running = edit.base().deployed(recipe.name());
+        Integer home = running == null ? null : slots.keep(running.layout());
         Plan plan;
         try {
-            plan = Planner.plan(request.name(), edit.version(), request.connector(), request.placement(), slots.all());
+            plan = Planner.plan(recipe.name(), edit.version(), recipe.connector(), recipe.rules(), slots.all(), home);
         } catch (PlanException e) {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }
         slots.makeUsed(plan, edit);
-        Definition definition = new Definition(request.connector(), request.placement(), plan);
+        Definition definition = new Definition(recipe.connector(), recipe.rules(), plan);
         edit.put(edit.version(), definition);
-        return new Placed(definition, Layouts.of(edit.version(), digest, definition));
+        String keptAt =
+                running == null || home == null ? null : running.layout().keptAt();
+        return new Placed(
+                definition,
+                Layouts.of(edit.version(), recipe.digest(), definition).withKeptAt(keptAt));
     }
 
     /** If a shard does not answer, the difference can still be shown, but the change is not begun. */

@@ -1,9 +1,57 @@
 package dev.tidelock.cluster.control;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Layout.PartPlace;
+import dev.tidelock.cluster.catalog.Mobility;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Exports;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.engine.Space;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Moves running parts between shards, at the catalog's leader. */
+/** Moves running parts between shards, at the catalog's leader, for the balancer and for operators. */
 final class Moves {
+    private static final Logger LOG = LoggerFactory.getLogger(Moves.class);
+    private static final Duration LOOK_PATIENCE = Duration.ofSeconds(5);
+    /** A server that has just started replays its log before it leads. */
+    private static final Duration LEAD_PATIENCE = Duration.ofSeconds(30);
+
+    private static final Duration LEAD_POLL = Duration.ofMillis(50);
+
+    private record Trip(PartPlace part, Shard to) {}
+
+    private final CatalogWriter writer;
+    private final Roster roster;
+    private final Deployer deployer;
+    private final Rollouts rollouts;
+    private final Calls calls;
+    private final LeaderCalls leaders;
+
+    Moves(CatalogWriter writer, Roster roster, Deployer deployer, Rollouts rollouts, Calls calls, LeaderCalls leaders) {
+        this.writer = writer;
+        this.roster = roster;
+        this.deployer = deployer;
+        this.rollouts = rollouts;
+        this.calls = calls;
+        this.leaders = leaders;
+    }
+
     /**
      * Returns once the connector's part on shard {@code from} runs on shard {@code to}. Moves of different connectors
      * run side by side.
@@ -12,7 +60,179 @@ final class Moves {
      *     yet happen
      */
     void move(String connector, int from, int to) {
-        throw new ClusterException(
-                ClusterException.Kind.REFUSED, connector + " cannot move from shard " + from + " to " + to + " yet");
+        deployer.whenSettled(connector, () -> {
+            Catalog catalog = writer.committed();
+            Deployment deployment = catalog.deployed(connector);
+            Shard target = catalog.shards().get(to);
+            PartPlace part = deployment == null ? null : deployment.layout().part(from);
+            if (deployment == null
+                    || part == null
+                    || target == null
+                    || deployment.layout().keptAt() != null
+                    || !Mobility.allows(catalog, deployment.layout(), part, target)) {
+                throw refuse(connector + " may not move from shard " + from + " to " + to);
+            }
+            travel(deployment, new Trip(part, target));
+            return true;
+        });
+    }
+
+    Move.Reply answer(Move request) {
+        String name = request.connector();
+        String server = request.to();
+        if ((server == null) != request.release()) {
+            throw new ClusterException(ClusterException.Kind.BAD_REQUEST, "a move needs either 'to' or 'release'");
+        }
+        writer.committed().requireDeployed(name);
+        return deployer.whenSettled(name, () -> {
+            if (server != null) {
+                return moveTo(name, server);
+            }
+            change(name, layout -> layout.withKeptAt(null));
+            return new Move.Reply(name, null, false, "The balancer may move " + name + ".");
+        });
+    }
+
+    /** Release 0.1 did not record what the rules ask of each part, and without that none could leave its site. */
+    void learnTies() {
+        for (Deployment deployment : writer.committed().deployments().stream().toList()) {
+            Layout layout = deployment.layout();
+            boolean unknown = deployment.stage() == Deployment.Stage.RUNNING
+                    && layout.parts().stream().anyMatch(part -> part.ties() == null);
+            Definition definition = unknown ? writer.definition(layout.id()) : null;
+            if (definition != null) {
+                var ties = Layouts.ties(definition);
+                change(deployment.name(), now -> now.id() == layout.id() ? now.withTies(ties) : now);
+            }
+        }
+    }
+
+    private Move.Reply moveTo(String name, String server) {
+        Catalog catalog = writer.committed();
+        Layout layout = catalog.requireDeployed(name).layout();
+        List<Shard> there = shardsOf(catalog, server);
+        List<PartPlace> away = layout.parts().stream()
+                .filter(part -> there.stream().noneMatch(shard -> shard.id() == part.shard()))
+                .toList();
+        List<PartPlace> loose =
+                away.stream().filter(part -> Mobility.isLoose(catalog, part)).toList();
+        Optional<Trip> trip = (loose.isEmpty() ? away : loose)
+                .stream()
+                        .filter(part -> Mobility.isLoose(catalog, part) || !Mobility.isSpread(part))
+                        .flatMap(part -> there.stream().map(shard -> new Trip(part, shard)))
+                        .filter(way -> Mobility.allows(catalog, layout, way.part(), way.to()))
+                        .findFirst();
+        boolean moves = !loose.isEmpty() || trip.isPresent();
+        if (!moves && away.size() == layout.parts().size()) {
+            return new Move.Reply(
+                    name, layout.keptAt(), false, "Nothing moved: placement rules tie all of " + name + " elsewhere.");
+        }
+        // This comes first, so that the balancer leaves the server its leads meanwhile.
+        change(name, kept -> kept.withKeptAt(server));
+        try {
+            Shard first = there.getFirst();
+            awaitLead(server, trip.map(Trip::to).orElse(first), layout);
+            if (trip.isPresent() && loose.size() <= 1) {
+                travel(writer.committed().requireDeployed(name), trip.get());
+            } else if (moves) {
+                deployer.placeAgain(name);
+            }
+        } catch (ClusterException e) {
+            if (e.kind() != ClusterException.Kind.UNAVAILABLE) {
+                change(name, kept -> kept.withKeptAt(layout.keptAt()));
+            }
+            throw e;
+        }
+        boolean whole =
+                writer.committed().requireDeployed(name).layout().parts().size() == 1;
+        return new Move.Reply(
+                name,
+                server,
+                moves,
+                name + " runs on " + server + (whole ? "" : ", as far as its placement rules allow")
+                        + ", and stays until `tidelock move " + name + " --release`.");
+    }
+
+    /** The shards that the server usually leads, its own first. */
+    private List<Shard> shardsOf(Catalog catalog, String server) {
+        Enrolment.State state = catalog.requireServer(server).state();
+        if (state != Enrolment.State.ACTIVE || !roster.present(server)) {
+            throw refuse(
+                    "server " + server + (state == Enrolment.State.ACTIVE ? " is down" : " is drained or removed"));
+        }
+        List<Shard> shards = Mobility.shardsOf(catalog, server);
+        if (shards.isEmpty() || shards.getFirst().siteDurable()) {
+            throw refuse("server " + server + " has no shard of its own; `status` shows those that have");
+        }
+        return shards;
+    }
+
+    private void awaitLead(String server, Shard shard, Layout layout) {
+        writer.update(edit -> {
+            Shard now = edit.base().shards().get(shard.id());
+            if (now != null && now.lentTo() != null) {
+                edit.put(now.ledBy(now.intended().getFirst()));
+            }
+        });
+        Deadline deadline = Deadline.after(LEAD_PATIENCE);
+        var part = new Queries.PartOf(shard.id(), layout.id());
+        while (calls.answers(List.of(server), _ -> calls.call(server, Exports.SPACE, part, LOOK_PATIENCE))
+                .isEmpty()) {
+            if (deadline.passed()) {
+                throw refuse("server " + server + " does not lead its shard yet; `status` says what it waits for");
+            }
+            Waiting.sleep(LEAD_POLL);
+        }
+    }
+
+    private void travel(Deployment deployment, Trip trip) {
+        String name = deployment.name();
+        int from = trip.part().shard();
+        int to = trip.to().id();
+        requireRoom(deployment, from, to);
+        writer.update(edit -> edit.put(new Deployment(
+                name,
+                Deployment.Stage.MOVING,
+                edit.base().requireDeployed(name).layout(),
+                null,
+                new Deployment.Move(from, to))));
+        rollouts.finish(name);
+        LOG.info("Moved {} from shard {} to {}", name, from, to);
+    }
+
+    /** Looking first also spares the connector a move that would be stuck from its start. */
+    private void requireRoom(Deployment deployment, int from, int to) {
+        long id = deployment.layout().id();
+        List<Integer> shards = Stream.concat(Stream.of(from, to), deployment.layout().shards().stream())
+                .distinct()
+                .toList();
+        List<Space> spaces;
+        try {
+            spaces = calls.all(
+                    shards, shard -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, id), LOOK_PATIENCE));
+        } catch (ClusterException e) {
+            throw Waiting.stopping() ? e : Rollout.cannotMove(deployment.name(), e);
+        }
+        long needed = spaces.get(0).usedBytes();
+        long room = spaces.get(1).roomBytes();
+        if (needed > room) {
+            throw refuse(deployment.name() + " holds " + (needed >> 20) + " MiB, and shard " + to + " has room for "
+                    + (room >> 20) + " MiB; take some items first");
+        }
+    }
+
+    /** Changes a layout that no rollout is working on. */
+    private void change(String name, UnaryOperator<Layout> change) {
+        writer.update(edit -> {
+            Deployment deployment = edit.base().requireDeployed(name);
+            Layout next = change.apply(deployment.layout());
+            if (deployment.stage().settled() && !next.equals(deployment.layout())) {
+                edit.put(new Deployment(name, deployment.stage(), next, null));
+            }
+        });
+    }
+
+    private static ClusterException refuse(String message) {
+        return new ClusterException(ClusterException.Kind.REFUSED, message);
     }
 }

@@ -14,6 +14,7 @@ import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.shard.Rehearsal;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import java.time.Duration;
@@ -122,8 +123,35 @@ final class Rollout {
                 order(layout, Orders.RETIRE);
                 yield deployment.at(Stage.STOPPED);
             }
+            case MOVING -> moveOrStay(deployment);
+            case STAYING -> relocation(deployment).stay();
+            case SETTLING -> {
+                refusal = null;
+                yield relocation(deployment).settle();
+            }
             case RUNNING, STOPPED -> deployment;
         };
+    }
+
+    private Deployment moveOrStay(Deployment deployment) {
+        try {
+            return relocation(deployment).move();
+        } catch (ClusterException e) {
+            if (Waiting.stopping()) {
+                throw e;
+            }
+            if (refusal != null) {
+                Waiting.sleep(RETRY_AFTER);
+            }
+            hindrance = String.valueOf(e.getMessage());
+            LOG.warn("Calling off the move of {}: {}", name, hindrance);
+            refusal = cannotMove(name, e);
+            return deployment.moving(Stage.STAYING, deployment.layout());
+        }
+    }
+
+    private Relocation relocation(Deployment deployment) {
+        return new Relocation(deployment, stamp, () -> definition(deployment.layout()), calls, leaders);
     }
 
     private Deployment freezeOrRefuse(Deployment deployment) {
@@ -272,6 +300,11 @@ final class Rollout {
 
     static ClusterException cannotStop(String name, ClusterException cause) {
         return refuse(name + " cannot be stopped now", List.of(String.valueOf(cause.getMessage())), "nothing changed");
+    }
+
+    static ClusterException cannotMove(String name, ClusterException cause) {
+        return refuse(
+                name + " cannot be moved now", List.of(String.valueOf(cause.getMessage())), "it runs where it did");
     }
 
     private static ClusterException refuse(String problem, List<String> causes, String advice) {

@@ -5,6 +5,8 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Mobility;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The shards that one deployment may use. Those with all copies at one site are made only if the plan takes them. */
 final class Slots {
@@ -43,6 +46,27 @@ final class Slots {
 
     List<ShardSlot> all() {
         return offered;
+    }
+
+    /**
+     * For a connector that an operator keeps on a server: prefers the shards that it has, and returns the server's, if
+     * that is on offer.
+     */
+    @Nullable
+    Integer keep(Layout running) {
+        String server = running.keptAt();
+        if (server == null) {
+            return null;
+        }
+        offered.replaceAll(slot -> running.part(slot.id()) == null
+                ? slot
+                : new ShardSlot(slot.id(), slot.site(), slot.machine(), slot.siteDurable(), -1, slot.remote()));
+        return Mobility.shardsOf(catalog, server).stream()
+                .filter(shard -> !shard.siteDurable())
+                .map(Shard::id)
+                .filter(id -> offered.stream().anyMatch(slot -> slot.id() == id))
+                .findFirst()
+                .orElse(null);
     }
 
     void makeUsed(Plan plan, Edit edit) {

@@ -217,6 +217,7 @@ public final class Copy implements LocalCopy {
         public synchronized void began(
                 long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
             engine.admin().limitStoredBytes(heapShare());
+            engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
             host = next;

@@ -66,7 +66,7 @@ public final class Orders {
                 target -> obey(target, (admin, done) -> admin.remove(target.deployment(), () -> done.complete(true))));
     }
 
-    private <T> T obey(Target target, BiConsumer<Admin, CompletableFuture<T>> order) {
+    <T> T obey(Target target, BiConsumer<Admin, CompletableFuture<T>> order) {
         EngineHost host = copies.requireHost(target.shard());
         return Waiting.result(host.<T>ask((engine, done) -> {
             if (host.admits(target.connector(), target.stamp())) {

@@ -59,15 +59,25 @@ public final class WarmUps {
                 }
                 Waiting.sleep(POLL_EVERY);
             }
-            if (tally.records.sum() < WARM_RECORDS && copy.report().used() && isBusy(copy)) {
-                var _ = drilled.get();
+            if (isCold() && copy.report().used() && isBusy(copy)) {
+                drillIfCold();
             }
             copy.warmUp();
             return true;
         });
     }
 
-    private static boolean isBusy(Copy copy) {
+    void drillIfCold() {
+        if (isCold()) {
+            var _ = drilled.get();
+        }
+    }
+
+    private boolean isCold() {
+        return tally.records.sum() < WARM_RECORDS;
+    }
+
+    static boolean isBusy(Copy copy) {
         long before = copy.group().status().appliedIndex();
         Waiting.sleep(BUSY_WITHIN);
         return copy.group().status().appliedIndex() - before >= BUSY_RECORDS;

@@ -18,7 +18,6 @@ public final class Buffers {
         Rings.mark(ends);
     }
 
-
     public boolean haveItemsOnTheirWay() {
         return halves.values().stream().anyMatch(BufferHalf::hasItemsOnTheirWay);
     }

@@ -44,8 +44,8 @@ final class Arrival {
                 .build();
         answer(context, source, transfer.getDeployment(), running);
         long deployment = transfer.getDeployment();
-        context.afterCommit(() ->
-                answer(context, source, deployment, running.toBuilder().setSaved(true).build()));
+        context.afterCommit(() -> answer(
+                context, source, deployment, running.toBuilder().setSaved(true).build()));
     }
 
     boolean isFor(Effect.Locate location) {
@@ -83,8 +83,8 @@ final class Arrival {
         Messages.Receipt.Builder receipt =
                 Messages.Receipt.newBuilder().setAttempt(attempt).setNumber(transfer.getNumber());
         long deployment = message.getDeployment();
-        context.afterCommit(
-                () -> answer(context, source, deployment, receipt.setLinked(isLinked()).build()));
+        context.afterCommit(() -> answer(
+                context, source, deployment, receipt.setLinked(isLinked()).build()));
     }
 
     void erase() {

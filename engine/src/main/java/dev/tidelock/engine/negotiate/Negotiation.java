@@ -8,7 +8,6 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.port.SavingPorts;
 import dev.tidelock.engine.proto.Messages;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +88,6 @@ public final class Negotiation {
     public List<Integer> path() {
         return tree.path();
     }
-
 
     public void greet(int neighbour) {
         if (tree.neighbours().contains(neighbour)) {

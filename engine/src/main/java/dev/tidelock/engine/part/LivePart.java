@@ -1,13 +1,13 @@
 package dev.tidelock.engine.part;
 
-import dev.tidelock.engine.turn.Chain;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkState;
+
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.Value;
@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One deployment on a leader: the state and the budgets that its regions and ends share. */
 public final class LivePart {

@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +120,6 @@ final class AssembledPart {
             greet(location.origin());
         }
     }
-
 
     void greet(int neighbour) {
         regions.values().forEach(region -> region.negotiation.greet(neighbour));

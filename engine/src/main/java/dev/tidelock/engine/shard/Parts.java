@@ -1,13 +1,12 @@
 package dev.tidelock.engine.shard;
 
-import dev.tidelock.engine.part.Whereabouts;
-import dev.tidelock.engine.move.Moves;
-import dev.tidelock.engine.Mover;
 import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
@@ -17,8 +16,10 @@ import dev.tidelock.engine.deploy.Arrivals;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.link.Links;
+import dev.tidelock.engine.move.Moves;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.part.Whereabouts;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
@@ -277,7 +278,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         context.afterCommit(saved);
     }
 
-
     private void remove(AssembledPart part) {
         part.enter(Stage.DISCARDED);
         part.live.write(new Effect.Remove());
@@ -305,5 +305,4 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     private List<AssembledPart> alive() {
         return parts.values().stream().filter(part -> part.live.isAlive()).toList();
     }
-
 }

@@ -48,7 +48,9 @@ public final class RecordWriter {
                     || effect instanceof Effect.Unpledge
                     || effect instanceof Effect.PrepareCopy) {
                 version = Math.max(version, Format.PLEDGES_VERSION);
-            } else if (effect instanceof Effect.Await || effect instanceof Effect.Withdraw || effect instanceof Effect.Locate) {
+            } else if (effect instanceof Effect.Await
+                    || effect instanceof Effect.Withdraw
+                    || effect instanceof Effect.Locate) {
                 version = Format.WAITING_VERSION;
             }
         } catch (IOException e) {

@@ -65,7 +65,10 @@ public final class Store {
                 selected = null;
             }
             case Effect.Enter enter -> {
-                installs += enter.stage() == Stage.RUNNING && requireNonNull(selected).stage() == Stage.FILLING ? 1 : 0;
+                installs += enter.stage() == Stage.RUNNING
+                                && requireNonNull(selected).stage() == Stage.FILLING
+                        ? 1
+                        : 0;
                 requireNonNull(selected).apply(effect);
             }
             default -> requireNonNull(selected).apply(effect);

@@ -65,7 +65,7 @@ final class Samples {
                 new Effect.Await(IN, 0, 43, 43, new Effect.Terms(30_000_000_000L, -7, ORDER)),
                 new Effect.Await(OUT, 0, 2, 1000, new Effect.Terms(Long.MAX_VALUE, 0, null)),
                 new Effect.Withdraw(OUT, 0, 10, 20),
- new Effect.Locate(5, 2, 7, 8));
+                new Effect.Locate(5, 2, 7, 8));
     }
 
     private static List<Effect> pledgeEffects() {

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -51,6 +52,7 @@ public final class AdminApi implements AutoCloseable {
         methods = Map.ofEntries(
                 Map.entry("deploy", onConnector(Deploy.class, Deploy::name, cluster::deploy)),
                 Map.entry("undeploy", onConnector(Undeploy.class, Undeploy::name, cluster::undeploy)),
+                Map.entry("move", onConnector(Move.class, Move::connector, cluster::move)),
                 Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, cluster::inspect)),
                 Map.entry("describe", onConnector(Describe.class, Describe::connector, cluster::describe)),
                 Map.entry("status", new Method<>(Status.class, this::status)),

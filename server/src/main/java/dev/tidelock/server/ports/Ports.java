@@ -42,7 +42,21 @@ public final class Ports {
                 : CompletableFuture.completedFuture(known).thenApply(route -> permitted(client, route));
     }
 
-    CompletableFuture<Route> locateAfresh(PortClient client) {
+    /**
+     * For a port that the shard does not have. If it is moving away, its clients are held until it runs again, and then go
+     * straight there.
+     */
+    CompletableFuture<Route> locateElsewhere(PortClient client, int shard) {
+        return directory
+                .arrival(client.connector(), client.port())
+                .completeOnTimeout(null, LONGEST_HOLD_MILLIS, TimeUnit.MILLISECONDS)
+                .thenCompose(_ -> {
+                    Route route = directory.port(client.connector(), client.port());
+                    return route == null || route.shard() == shard ? locateAfresh(client) : locate(client);
+                });
+    }
+
+    private CompletableFuture<Route> locateAfresh(PortClient client) {
         return directory.refresh().thenApply(caughtUp -> {
             Route route = directory.port(client.connector(), client.port());
             if (route != null) {

@@ -141,7 +141,7 @@ public final class ShardSession {
 
     /** A shard also lacks a port that is being installed, changed or moved. Only the catalog can say that it is gone. */
     private void explainMissingPort() {
-        var _ = ports.locateAfresh(client)
+        var _ = ports.locateElsewhere(client, shard)
                 .whenCompleteAsync(
                         (route, thrown) -> {
                             if (!closed) {

@@ -1,9 +1,5 @@
 package dev.tidelock.sim.cluster;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -17,13 +13,17 @@ import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Store;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +64,9 @@ final class Auditor {
 
     void apply(int shard, ByteString record) {
         Store store = saved(shard);
-        List<PartStore> left =
-                store.parts().stream().filter(part -> part.stage() == Stage.LEFT).toList();
+        List<PartStore> left = store.parts().stream()
+                .filter(part -> part.stage() == Stage.LEFT)
+                .toList();
         RecordReader.read(record, effect -> {
             switch (effect) {
                 case Effect.Select select -> deployment = select.deployment();
@@ -108,7 +109,9 @@ final class Auditor {
     }
 
     private Stream<PartStore> copies(long of) {
-        return stores.keySet().stream().flatMap(shard -> saved(shard, of).stream()).filter(part -> !isArriving(part));
+        return stores.keySet().stream()
+                .flatMap(shard -> saved(shard, of).stream())
+                .filter(part -> !isArriving(part));
     }
 
     private static boolean isArriving(PartStore part) {
@@ -124,13 +127,20 @@ final class Auditor {
                             && before.location().other() == shard
                             && before.location().moves() + 1 == part.location().moves(),
                     "a part has two owners");
-            checkState(contents(before).equals(contents(part)), "a part left with %s, and came with %s", contents(before), contents(part));
+            checkState(
+                    contents(before).equals(contents(part)),
+                    "a part left with %s, and came with %s",
+                    contents(before),
+                    contents(part));
         }
     }
 
-    private static List<Effect> contents(PartStore part) {
-        List<Effect> effects = new ArrayList<>();
-        part.describeContents(() -> effects::add);
+    /** Only the marks have no order. */
+    private static List<Object> contents(PartStore part) {
+        List<Object> effects = new ArrayList<>();
+        Set<Object> marks = new HashSet<>();
+        part.describeContents(() -> effect -> (effect instanceof Effect.Mark ? marks : effects).add(effect));
+        effects.add(marks);
         return effects;
     }
 
@@ -219,9 +229,10 @@ final class Auditor {
     }
 
     private void forEachShare(RoundId round, BiConsumer<PartStore, Effect.Prepare> visitor) {
-        copies(deployment).forEach(part -> part.prepared().stream()
-                .filter(share -> share.round().equals(round) && isOwner(part))
-                .forEach(share -> visitor.accept(part, share)));
+        copies(deployment)
+                .forEach(part -> part.prepared().stream()
+                        .filter(share -> share.round().equals(round) && isOwner(part))
+                        .forEach(share -> visitor.accept(part, share)));
     }
 
     private void checkSplitBuffers(PartStore part) {

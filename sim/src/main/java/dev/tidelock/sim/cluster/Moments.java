@@ -1,11 +1,11 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.engine.store.Stage;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RecordReader;
+import dev.tidelock.engine.store.Stage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,10 +28,10 @@ final class Moments {
         COPIES("coordinator", "participant"),
         ITEMS("writing half", "reading half"),
         CREDIT("reading half", "writing half"),
- TRANSFER("source", "target"),
- START("source", "target"),
- RECEIPT("target", "source"),
- RUNNING("target", "source");
+        TRANSFER("source", "target"),
+        START("source", "target"),
+        RECEIPT("target", "source"),
+        RUNNING("target", "source");
 
         private final String author;
         private final String addressee;
@@ -94,10 +94,7 @@ final class Moments {
 
     static Set<String> ofRecord(ByteString record, Fate fate) {
         Set<String> moments = new TreeSet<>();
-        RecordReader.read(
-                record,
-                effect -> writing(effect)
-                        .ifPresent(writing -> moments.add(fate.moment(writing))));
+        RecordReader.read(record, effect -> writing(effect).ifPresent(writing -> moments.add(fate.moment(writing))));
         return moments;
     }
 
@@ -117,8 +114,10 @@ final class Moments {
                     note.accept(talk(message.getNotice()), message.getNotice().getRouteList());
                 case ITEMS -> note.accept(Talk.ITEMS, List.of(origin));
                 case CREDIT -> note.accept(Talk.CREDIT, List.of(origin));
-                case TRANSFER -> note.accept(message.getTransfer().getLast() ? Talk.START : Talk.TRANSFER, List.of(origin));
-                case RECEIPT -> note.accept(message.getReceipt().getRunning() ? Talk.RUNNING : Talk.RECEIPT, List.of(origin));
+                case TRANSFER ->
+                    note.accept(message.getTransfer().getLast() ? Talk.START : Talk.TRANSFER, List.of(origin));
+                case RECEIPT ->
+                    note.accept(message.getReceipt().getRunning() ? Talk.RUNNING : Talk.RECEIPT, List.of(origin));
                 default -> {}
             }
         }
@@ -126,11 +125,12 @@ final class Moments {
     }
 
     private static Optional<String> writing(Effect effect) {
-        return Optional.ofNullable(switch (effect) {
-            case Effect.Enter(Stage stage) when stage == Stage.LEFT -> SEAL;
-            case Effect.Enter(Stage stage) when stage == Stage.RUNNING -> START;
-            default -> WRITINGS.get(effect.getClass());
-        });
+        return Optional.ofNullable(
+                switch (effect) {
+                    case Effect.Enter(Stage stage) when stage == Stage.LEFT -> SEAL;
+                    case Effect.Enter(Stage stage) when stage == Stage.RUNNING -> START;
+                    default -> WRITINGS.get(effect.getClass());
+                });
     }
 
     private static Talk talk(Messages.Notice notice) {

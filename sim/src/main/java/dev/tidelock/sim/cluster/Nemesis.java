@@ -1,7 +1,7 @@
 package dev.tidelock.sim.cluster;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -241,8 +241,7 @@ final class Operator {
         Map<Integer, T> answers = new TreeMap<>();
         for (Part part : parts) {
             Consumer<T> answer = value -> {
-                if (answers.putIfAbsent(part.shard(), value) == null
-                        && answers.size() == parts.size()) {
+                if (answers.putIfAbsent(part.shard(), value) == null && answers.size() == parts.size()) {
                     world.clock.after(0, () -> then.accept(List.copyOf(answers.values())));
                 }
             };
@@ -257,9 +256,7 @@ final class Operator {
     }
 
     void atLeader(int shard, Consumer<Admin> action) {
-        world.shard(shard)
-                .someLeader()
-                .ifPresent(leader -> leader.input(engine -> action.accept(engine.admin())));
+        world.shard(shard).someLeader().ifPresent(leader -> leader.input(engine -> action.accept(engine.admin())));
     }
 
     void repeat(BooleanSupplier answered, Runnable attempt) {

@@ -36,7 +36,9 @@ final class ProgressOracle {
     ProgressOracle(World world, Set<Integer> side) {
         this.world = world;
         for (int shard : side) {
-            world.auditor.saved(shard, world.operator.deployment()).ifPresent(part -> parts.put(part.part().shard(), part));
+            world.auditor
+                    .saved(shard, world.operator.deployment())
+                    .ifPresent(part -> parts.put(part.part().shard(), part));
         }
         for (PartStore part : parts.values()) {
             part.pledges()

@@ -66,7 +66,8 @@ public final class Simulation {
      *
      * @return empty if the run has fewer moments than that
      */
-    static Optional<Summary> runWithOneFall(Scenario scenario, long seed, boolean moving, int moment, long lingerNanos) {
+    static Optional<Summary> runWithOneFall(
+            Scenario scenario, long seed, boolean moving, int moment, long lingerNanos) {
         Simulation simulation = new Simulation(scenario, new SplittableRandom(seed));
         World world = simulation.world;
         world.tripwire.arm(moment, lingerNanos);

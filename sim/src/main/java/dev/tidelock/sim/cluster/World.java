@@ -53,7 +53,8 @@ final class World {
     }
 
     Shard shardOf(String port) {
-        return shard(operator.shardOf(requireNonNull(operator.plan().portShards().get(port), port)));
+        return shard(
+                operator.shardOf(requireNonNull(operator.plan().portShards().get(port), port)));
     }
 
     boolean savesRequestsAt(String port) {

@@ -49,7 +49,8 @@ class EveryMomentTest {
         // These need an earlier fault, so the seeded runs must show those.
         assertThat(totals.keySet())
                 .containsAll(Moments.all().stream()
-                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECOVERY|COPIES)|withdrawal.*") && !moment.matches(OF_A_MOVE))
+                        .filter(moment -> !moment.matches(".*(QUESTION|ABORT|RECOVERY|COPIES)|withdrawal.*")
+                                && !moment.matches(OF_A_MOVE))
                         .toList());
     }
 
@@ -62,11 +63,14 @@ class EveryMomentTest {
         Map<String, Long> totals = new TreeMap<>();
         for (long seed = 1; seed <= 6; seed++) {
             List<Simulation.Summary> summaries = sweep(scenario, seed, true, seed % 2 * LINGER_NANOS);
-            assertThat(summaries).allMatch(summary -> summary.decided() && summary.counters().containsKey("move"));
+            assertThat(summaries)
+                    .allMatch(summary -> summary.decided() && summary.counters().containsKey("move"));
             summaries.forEach(summary -> World.addCounts(summary.counters(), totals));
         }
         assertThat(totals.keySet())
-                .containsAll(Moments.all().stream().filter(moment -> moment.matches(OF_A_MOVE)).toList());
+                .containsAll(Moments.all().stream()
+                        .filter(moment -> moment.matches(OF_A_MOVE))
+                        .toList());
     }
 
     private static List<Simulation.Summary> sweep(Scenario scenario, long seed, boolean moving, long lingerNanos) {

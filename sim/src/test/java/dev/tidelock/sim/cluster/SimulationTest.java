@@ -26,9 +26,9 @@ class SimulationTest {
                         "client resumes",
                         "client vanishes",
                         "leader is compared with a follower",
-"move",
-"move is called off",
-"move is called off too late",
+                        "move",
+                        "move is called off",
+                        "move is called off too late",
                         "redeploy",
                         "saved request is served",
                         "thaw")

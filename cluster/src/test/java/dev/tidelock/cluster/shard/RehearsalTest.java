@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.control;
+package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
