@@ -8,7 +8,7 @@ counting at once, and a `lossy` dropped the next item. This came from reading th
 only by their text. Unknown text detaches, which is the safe side, and `StreamEndingsTest` pins each case.
 
 **A server that wakes.** A socket does not say when it was closed. A deposed leader cannot save a withdrawal anyway, but a lone server, a
-cluster frozen as a whole and any forwarder can. So a pulse notes stalls of over 0.5 s, and closes found within 0.5 s of one detach. The
+cluster frozen as a whole and any forwarder can. So the [failure detector's tick](peer-transport.md#the-failure-detector) notes stalls of over 0.5 s, and closes found within 0.5 s of one detach. The
 clock can only make a request wait longer, until its timeout or lease.
 
 **Clients that reconnect.** The libraries cancel a stream after 10 s of silence. The reset reaches a live leader when the partition heals.

@@ -38,6 +38,8 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
     private final IoHandler io = Sockets.handlers().newHandler(this);
     private final Sleep sleep = new Sleep();
     private final Promise<Boolean> termination = new DefaultPromise<>(GlobalEventExecutor.INSTANCE);
+    private final WakingClock clock = new WakingClock(this::nowNanos);
+    private final Alarm ticks = alarms.add(this::tick);
     private volatile boolean stopping;
     private boolean initialised;
 
@@ -68,8 +70,21 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
 
     public static ServerLoop start() {
         var loop = new ServerLoop();
+        loop.execute(loop::tick);
         loop.driver.start();
         return loop;
+    }
+
+    public WakingClock wakingClock() {
+        return clock;
+    }
+
+    private void tick() {
+        try {
+            clock.tick();
+        } finally {
+            ticks.set(clock.nextTickNanos());
+        }
     }
 
     private void drive() {

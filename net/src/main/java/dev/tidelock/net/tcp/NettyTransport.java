@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import dev.tidelock.net.Loop;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.net.StallLog;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
+import dev.tidelock.net.WakingClock;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -50,7 +50,7 @@ public final class NettyTransport implements Transport {
     private final StallLog stallLog = new StallLog("This server");
     private final long run = new SecureRandom().nextLong();
     private final WakingClock clock;
-    private final Loop.Alarm ticks;
+    private final Runnable stopTicking;
     private volatile String clusterId;
     private volatile boolean closed;
     private long collectedMillis = StallLog.collectingMillis();
@@ -61,8 +61,8 @@ public final class NettyTransport implements Transport {
         MutualTls tls = options.tls() == null ? null : MutualTls.load(options.tls());
         dialler = new Dialler(options, tls);
         this.loop = loop;
-        clock = new WakingClock(loop::nowNanos);
-        ticks = loop.alarm(this::tick);
+        clock = loop.wakingClock();
+        stopTicking = clock.onTick(this::tick);
         channels = new DefaultChannelGroup(loop, true);
         Channel listener = listen(options.listen(), tls);
         int port = ((InetSocketAddress) listener.localAddress()).getPort();
@@ -70,7 +70,6 @@ public final class NettyTransport implements Transport {
                 options.advertisedAddress(),
                 HostAndPort.fromParts(options.listen().getHostString(), port).toString());
         listener.config().setAutoRead(true);
-        ticks.set(clock.nextTickNanos());
     }
 
     private Channel listen(InetSocketAddress at, @Nullable MutualTls tls) throws IOException {
@@ -147,7 +146,7 @@ public final class NettyTransport implements Transport {
 
     @Override
     public long suspectedFromNanos(String serverId) {
-        return peer(serverId).liveness.suspectedFromNanos();
+        return peer(serverId).vitals.suspectedFromNanos();
     }
 
     @Override
@@ -168,7 +167,7 @@ public final class NettyTransport implements Transport {
     @Override
     public void close() {
         closed = true;
-        ticks.close();
+        stopTicking.run();
         onLoop(() -> peers.values().forEach(Peer::flush));
         channels.close().awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
@@ -187,7 +186,7 @@ public final class NettyTransport implements Transport {
 
     Peer peer(String id) {
         Peer known = peers.get(id);
-        return known != null ? known : peers.computeIfAbsent(id, _ -> new Peer(this, id, new Liveness(clock, stalls)));
+        return known != null ? known : peers.computeIfAbsent(id, _ -> new Peer(this, id, new Vitals(clock, stalls)));
     }
 
     void dial(String address, Connection connection) {
@@ -215,9 +214,7 @@ public final class NettyTransport implements Transport {
         return clock.nextTickNanos();
     }
 
-    private void tick() {
-        long lateNanos = clock.tick();
-        ticks.set(clock.nextTickNanos());
+    private void tick(long lateNanos) {
         long collected = StallLog.collectingMillis();
         stalls.note(lateNanos);
         stallLog.note(lateNanos, collected - collectedMillis);

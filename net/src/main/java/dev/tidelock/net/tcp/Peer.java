@@ -26,7 +26,7 @@ final class Peer {
     private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     final String id;
-    final Liveness liveness;
+    final Vitals vitals;
     private final NettyTransport transport;
     private final boolean choosing;
     private final Queue<Frame> submitted = new ConcurrentLinkedQueue<>();
@@ -49,10 +49,10 @@ final class Peer {
     private boolean reportedLost;
     private @Nullable String reportedNamesake;
 
-    Peer(NettyTransport transport, String id, Liveness liveness) {
+    Peer(NettyTransport transport, String id, Vitals vitals) {
         this.transport = transport;
         this.id = id;
-        this.liveness = liveness;
+        this.vitals = vitals;
         choosing = transport.serverId().compareTo(id) < 0;
     }
 
@@ -109,10 +109,10 @@ final class Peer {
     private void write(PeerConnection connection) {
         if (outbox.waitingBytes() > 0) {
             connection.write(outbox);
-            liveness.sent(true);
-        } else if (choiceUntold || liveness.isReceiptDue()) {
+            vitals.sent(true);
+        } else if (choiceUntold || vitals.isReceiptDue()) {
             connection.writeReceipt();
-            liveness.sent(false);
+            vitals.sent(false);
         }
         choiceUntold = false;
     }
@@ -128,10 +128,10 @@ final class Peer {
     }
 
     void tick() {
-        liveness.tick();
-        if (liveness.hasFallenSilent()) {
+        vitals.tick();
+        if (vitals.hasFallenSilent()) {
             lose("the connection fell silent");
-        } else if (liveness.isReceiptDue() || outbox.waitingBytes() > 0) {
+        } else if (vitals.isReceiptDue() || outbox.waitingBytes() > 0) {
             flushSoon();
         }
     }
@@ -162,14 +162,14 @@ final class Peer {
             refuseNamesake(hello);
             adopt(connection, hello);
         }
-        liveness.heard(needsAnswer);
+        vitals.heard(needsAnswer);
     }
 
     /** Refuses a second server with this id while the first is heard, unless the address book prefers the second. */
     private void refuseNamesake(Hello hello) throws IOException {
         String incumbent = id.equals(transport.serverId())
                 ? transport.address()
-                : known != null && liveness.wasHeardWithin(IN_USE_NANOS) ? known.address() : null;
+                : known != null && vitals.wasHeardWithin(IN_USE_NANOS) ? known.address() : null;
         String address = hello.address();
         if (incumbent != null && !address.equals(incumbent) && !address.equals(bookAddress)) {
             if (!address.equals(reportedNamesake)) {
@@ -191,7 +191,7 @@ final class Peer {
         adopted = connection;
         known = hello;
         connection.establish();
-        liveness.heard(false);
+        vitals.heard(false);
         if (reportedLost) {
             reportedLost = false;
             LOG.info("Reached server {}", id);
@@ -214,7 +214,7 @@ final class Peer {
         }
         losses++;
         outbox.clear();
-        liveness.lost();
+        vitals.lost();
         nextDialNanos = transport.nextTickNanos();
         if (!reportedLost && !transport.isClosed()) {
             reportedLost = true;

@@ -1,36 +1,18 @@
 package dev.tidelock.server.api;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import dev.tidelock.net.WakingClock;
 
 /**
  * Whether a connection that is found closed now was closed to a live server, and so withdraws its requests. A socket
  * does not say when it was closed, and clients give up on a server that stands still. So what is found on waking does
- * not count. One thread pulses, and any may ask.
+ * not count. Any thread may ask.
  */
 public final class Liveness {
-    static final long PULSE_MILLIS = 100;
-
-    /** As long as a leader may be silent. Reading what has piled up meanwhile is given as long again. */
-    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    private final LongSupplier clockNanos;
-    private volatile long pulsedNanos;
-    private volatile long caughtUpNanos;
+    private final WakingClock clock;
     private volatile boolean stopping;
 
-    Liveness(LongSupplier clockNanos) {
-        this.clockNanos = clockNanos;
-        pulsedNanos = clockNanos.getAsLong();
-        caughtUpNanos = pulsedNanos;
-    }
-
-    void pulse() {
-        long now = clockNanos.getAsLong();
-        if (now - pulsedNanos > STALL_NANOS) {
-            caughtUpNanos = now + STALL_NANOS;
-        }
-        pulsedNanos = now;
+    Liveness(WakingClock clock) {
+        this.clock = clock;
     }
 
     /** The server is about to close its clients' connections itself. */
@@ -39,7 +21,6 @@ public final class Liveness {
     }
 
     public boolean isLive() {
-        long now = clockNanos.getAsLong();
-        return !stopping && now - pulsedNanos <= STALL_NANOS && now - caughtUpNanos >= 0;
+        return !stopping && clock.isCaughtUp();
     }
 }

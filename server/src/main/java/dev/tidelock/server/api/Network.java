@@ -18,7 +18,7 @@ public final class Network implements AutoCloseable {
     private final ServerLoop loop;
     private final EventLoopGroup threads;
     private final ImmutableList<EventExecutor> each;
-    private final Liveness liveness = new Liveness(System::nanoTime);
+    private final Liveness liveness;
 
     public Network(ServerLoop loop) {
         this.loop = loop;
@@ -26,7 +26,7 @@ public final class Network implements AutoCloseable {
                 ? loop
                 : Sockets.newThreads(new DefaultThreadFactory("tidelock-api"));
         each = ImmutableList.copyOf(threads);
-        var _ = threads.scheduleWithFixedDelay(liveness::pulse, 0, Liveness.PULSE_MILLIS, TimeUnit.MILLISECONDS);
+        liveness = new Liveness(loop.wakingClock());
     }
 
     public Loop loop() {
