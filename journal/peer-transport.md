@@ -37,6 +37,13 @@ Any bytes are a sign of life. A server is suspected after 400 ms without any, an
   for the peer that answers late.
 - The connection is closed 800 ms after the suspicion, since closing loses messages and a suspicion may be wrong.
 
+One run of `benchmarks/failover 1000` just after 09c9fc1, on a 32-core machine with a load average of 60 to 85, gave these longest
+waits, and no violation. The machine alone caused 205 ms.
+
+| kill | return | pause | cut | mute | deaf |
+|---|---|---|---|---|---|
+| 688 ms | 79 ms | 619 ms | 741 ms | 758 ms | 668 ms |
+
 The catalog's roster keeps its own seconds-long measure of presence. Its heartbeats are held for a second or more, so that a
 thousand idle servers cost little, and a server that is not expected to send cannot be judged by this detector.
 
