@@ -39,10 +39,8 @@ throughput_flags() {
   all_cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
   cores=$(((all_cores + sharers - 1) / sharers))
   heap_millionths=$(($2 * 10000 / sharers))
-  # A small young generation is used again and again. A large one is all fresh pages, which are slow in a VM. But with
-  # four cores a server can fill a small one before its items in flight have died, so it gets a share of 2,304 MB.
-  young_mb=$((48 * cores))
-  if ((cores >= 4 && young_mb < 2304 / sharers)); then young_mb=$((2304 / sharers)); fi
+  # A collection stops a server for about 10 ms whatever the young generation's size, so a large one makes few puts wait.
+  young_mb=$((2304 / sharers > 48 * cores ? 2304 / sharers : 48 * cores))
   flags=(
     -XX:+ExitOnOutOfMemoryError "-XX:MaxNewSize=$((young_mb > 768 ? 768 : young_mb))m"
     "-XX:MaxRAMPercentage=${heap_millionths}.0e-4" "-XX:InitialRAMPercentage=$((heap_millionths / 4)).0e-4"

@@ -52,10 +52,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path directory, Duration replaceAfter, String... servers) {
         this.directory = directory;
         // Small snapshots, so that a new copy is made from one.
-        timing = new MemberConfig.Timing(
-                replaceAfter,
-                Duration.ofMillis(500),
-                new ReplicationOptions(16 << 10));
+        timing = new MemberConfig.Timing(replaceAfter, Duration.ofMillis(500), new ReplicationOptions(16 << 10));
         expected = servers.length;
         founders = List.of(servers).stream().limit(3).map(this::peer).toList();
     }

@@ -265,18 +265,21 @@ public final class EngineHost implements Leadership {
 
     private void serve(boolean committed) {
         // A commit releases votes and decisions.
-        boolean relay = committed || relayDue;
-        relayDue = false;
+        if (committed) {
+            relayDue = true;
+        }
         long now = nowNanos();
         if (turns.hasRoom() && turns.allowedNanos() <= now && turns.wantedNanos() <= now) {
+            relayDue = false;
             turns.take(surroundings.group());
-        } else if (turns.hasRoom() && relay) {
+        } else if (relayDue && turns.relayAllowedNanos() <= now) {
+            relayDue = false;
             turns.relay();
         }
         // Set before the look at the inbox, so that an input either is seen or wakes the strand.
         wakeOnInput = true;
         long dueNanos = turns.dueNanos();
         wakeOnInput = dueNanos > turns.allowedNanos();
-        alarm.set(dueNanos);
+        alarm.set(relayDue ? Math.min(dueNanos, turns.relayAllowedNanos()) : dueNanos);
     }
 }

@@ -1,90 +1,79 @@
 package dev.tidelock.cluster.shard;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 
 /**
- * How long a shard lets inputs gather after a turn that logged something. A record costs three fsyncs and four
- * messages whatever it holds, so a busy shard makes fewer and larger ones, while a quiet one adds no delay.
+ * The one rule for batching. A record or a message costs far more than what it carries, so a shard works out one
+ * <i>gap</i>, and everything that gathers does so for a multiple of it. The gap is a part of a commit's time, which a
+ * step must wait anyway: a third with cores to spare, and all of it under full {@link Pressure}. See journal/one-loop.md.
  */
 final class Pacing {
-    /** The load is the number of inputs in about this long. Frames do not count, as they are batches already. */
-    private static final double WINDOW_NANOS = 50e6;
+    static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** Up to this load, 1,000 inputs a second, there is no gap. */
-    private static final double QUIET_INPUTS = 50;
+    /** However quick its commits, a shard with this many inputs a second has a gap of at least {@link #BUSY_GAP_NANOS}. */
+    private static final double BUSY_INPUTS_PER_SECOND = 9_000;
 
-    /** From this load on, 9,000 inputs a second, the gap is {@link #BUSY_GAP_NANOS}. */
-    private static final double BUSY_INPUTS = 450;
+    /** Up to this many, it has none while no record is outstanding. Frames do not count, as they are batches already. */
+    private static final double QUIET_INPUTS_PER_SECOND = 1_000;
 
-    private static final long BUSY_GAP_NANOS = 2_000_000;
-    static final long MAX_GAP_NANOS = 5_000_000;
-    private static final long MAX_GATHERING_NANOS = 20_000_000;
-
-    /** Under full pressure the gap is a whole commit's time, up to this. */
-    static final long PRESSED_GAP_NANOS = 10_000_000;
-
-    private static final long PRESSED_GATHERING_NANOS = 50_000_000;
-
-    private static final long MAX_REQUEST_GAP_NANOS = 10_000_000;
-    private static final long PRESSED_REQUEST_GAP_NANOS = 15_000_000;
-
-    private static final double FIRING_PRESSURE = 0.5;
+    private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final double RATE_WINDOW_SECONDS = 0.05;
 
     private final DoubleSupplier pressureGauge;
     private double pressure;
-    private double load;
-    private long loadAtNanos;
+    private double inputsPerSecond;
     private long commitNanos;
-    private long outputAtNanos = Long.MIN_VALUE / 2;
+    private long recordAtNanos = Long.MIN_VALUE / 2;
+    private long turnAtNanos = recordAtNanos;
 
     Pacing(DoubleSupplier pressureGauge) {
         this.pressureGauge = pressureGauge;
     }
 
+    /** A turn of either kind begins. */
     void received(long nowNanos, int inputs) {
-        load = load * Math.exp((loadAtNanos - nowNanos) / WINDOW_NANOS) + inputs;
-        loadAtNanos = nowNanos;
+        double decay = Math.exp((turnAtNanos - nowNanos) / 1e9 / RATE_WINDOW_SECONDS);
+        inputsPerSecond = inputsPerSecond * decay + inputs / RATE_WINDOW_SECONDS;
+        turnAtNanos = nowNanos;
     }
 
     void logged(long nowNanos) {
-        outputAtNanos = nowNanos;
+        recordAtNanos = nowNanos;
         pressure = pressureGauge.getAsDouble();
-    }
-
-    /** How long answers that nobody is blocked on may gather: a bounded share of a wait that is long anyway. */
-    long gatheringNanos() {
-        return byPressure(
-                Math.min(2 * commitNanos, MAX_GATHERING_NANOS), Math.min(6 * commitNanos, PRESSED_GATHERING_NANOS));
-    }
-
-    /** Advice for writers. It follows the commit, not their whole wait, which a long cut stretches on idle machines. */
-    long requestGapNanos() {
-        return byPressure(Math.min(commitNanos, MAX_REQUEST_GAP_NANOS), PRESSED_REQUEST_GAP_NANOS);
-    }
-
-    /** A round that need not wait for the next record ends a gap sooner, but rounds are then smaller and more. */
-    boolean firesBetweenRecords() {
-        return pressure < FIRING_PRESSURE;
     }
 
     void committed(long tookNanos) {
         commitNanos += (tookNanos - commitNanos) / 8;
     }
 
-    /** The earliest time for the next turn. */
-    long nextTurnNanos(int uncommittedRecords) {
-        double busy = Math.clamp((load - QUIET_INPUTS) / (BUSY_INPUTS - QUIET_INPUTS), 0, 1);
-        long gap = (long) (busy * BUSY_GAP_NANOS);
-        if (uncommittedRecords > 0) {
-            // When commits are slow, for distance or for lack of CPU, a longer gap is a small part of the wait.
-            gap = Math.max(
-                    gap,
-                    byPressure(Math.min(commitNanos / 3, MAX_GAP_NANOS), Math.min(commitNanos, PRESSED_GAP_NANOS)));
-        }
-        return outputAtNanos + gap;
+    /** The earliest time for the next record. */
+    long nextRecordNanos(int uncommittedRecords) {
+        return recordAtNanos + (uncommittedRecords > 0 ? gapNanos() : leastGapNanos());
     }
 
-    private long byPressure(long easyNanos, long pressedNanos) {
-        return easyNanos + (long) (pressure * (pressedNanos - easyNanos));
+    /** The earliest time for a turn between records, which sends frames. Only a lack of cores makes those wait. */
+    long nextFramesNanos() {
+        return turnAtNanos + (long) (pressure * gapNanos() / 4);
+    }
+
+    /** Advice for writers. */
+    long requestGapNanos() {
+        return 2 * gapNanos();
+    }
+
+    /** How long answers that nobody is blocked on may gather. */
+    long gatheringNanos() {
+        return 6 * gapNanos();
+    }
+
+    private long gapNanos() {
+        double share = (1 + 2 * pressure) / 3;
+        return Math.max(leastGapNanos(), (long) (share * Math.min(commitNanos, MAX_GAP_NANOS)));
+    }
+
+    private long leastGapNanos() {
+        double busy = (inputsPerSecond - QUIET_INPUTS_PER_SECOND) / (BUSY_INPUTS_PER_SECOND - QUIET_INPUTS_PER_SECOND);
+        return (long) (Math.clamp(busy, 0, 1) * BUSY_GAP_NANOS);
     }
 }

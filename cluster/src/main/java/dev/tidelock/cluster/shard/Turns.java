@@ -7,7 +7,6 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.replication.Appender;
 import dev.tidelock.replication.Group;
-import dev.tidelock.replication.Pressure;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -79,7 +78,12 @@ final class Turns {
 
     /** No whole turn may be taken before this. */
     long allowedNanos() {
-        return pacing.nextTurnNanos(uncommittedRecords);
+        return pacing.nextRecordNanos(uncommittedRecords);
+    }
+
+    /** No {@link #relay} may come before this. */
+    long relayAllowedNanos() {
+        return hasRoom() ? pacing.nextFramesNanos() : Long.MAX_VALUE;
     }
 
     /** When a whole turn has something to do, if no input arrives. */
@@ -110,7 +114,7 @@ final class Turns {
     void relay() {
         long began = nowNanos();
         pacing.received(began, inbox.runBatch(engine));
-        sendFrames(pacing.firesBetweenRecords() ? engine.fire(nowNanos()) : engine.relay(nowNanos()));
+        sendFrames(engine.fire(nowNanos()));
         stirred |= runAll(afterBatch);
         tally.turnNanos.add(nowNanos() - began);
     }

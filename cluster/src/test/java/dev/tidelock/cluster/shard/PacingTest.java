@@ -14,16 +14,16 @@ class PacingTest {
     void aQuietShardAddsNoDelay() {
         long now = run(0, 10, 1);
 
-        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+        assertThat(pacing.nextRecordNanos(0)).isEqualTo(now);
     }
 
     @Test
     void aBusyShardWaitsAndStopsWaitingWhenTheLoadIsGone() {
         long now = run(0, 2, 100);
-        assertThat(pacing.nextTurnNanos(0) - now).isBetween(MILLISECOND, 3 * MILLISECOND);
+        assertThat(pacing.nextRecordNanos(0) - now).isBetween(MILLISECOND, 3 * MILLISECOND);
 
         now = run(now, 10, 1);
-        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+        assertThat(pacing.nextRecordNanos(0)).isEqualTo(now);
     }
 
     @Test
@@ -33,8 +33,8 @@ class PacingTest {
             pacing.committed(100 * MILLISECOND);
         }
 
-        assertThat(pacing.nextTurnNanos(1) - now).isEqualTo(Pacing.MAX_GAP_NANOS);
-        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+        assertThat(pacing.nextRecordNanos(1) - now).isEqualTo(Pacing.MAX_GAP_NANOS / 3);
+        assertThat(pacing.nextRecordNanos(0)).isEqualTo(now);
     }
 
     @Test
@@ -46,34 +46,33 @@ class PacingTest {
         pressure = 1;
         long now = run(0, 10, 1);
 
-        assertThat(pacing.nextTurnNanos(1) - now).isEqualTo(Pacing.PRESSED_GAP_NANOS);
-        assertThat(pacing.nextTurnNanos(0)).isEqualTo(now);
+        assertThat(pacing.nextRecordNanos(1) - now).isEqualTo(Pacing.MAX_GAP_NANOS);
+        assertThat(pacing.nextRecordNanos(0)).isEqualTo(now);
         assertThat(pacing.gatheringNanos()).isGreaterThan(easyGathering);
     }
 
     @Test
-    void writersAreAdvisedACommitsTimeAndMoreUnderPressure() {
+    void writersAreAdvisedTwoGapsWhichAreBounded() {
         for (int i = 0; i < 100; i++) {
             pacing.committed(3 * MILLISECOND);
         }
-        assertThat(pacing.requestGapNanos()).isBetween(2 * MILLISECOND, 3 * MILLISECOND);
+        assertThat(pacing.requestGapNanos()).isBetween(MILLISECOND, 2 * MILLISECOND);
 
         pacing.committed(1_000 * MILLISECOND);
-        assertThat(pacing.requestGapNanos()).isEqualTo(10 * MILLISECOND);
-
         pressure = 1;
         pacing.logged(0);
-        assertThat(pacing.requestGapNanos()).isEqualTo(15 * MILLISECOND);
+        assertThat(pacing.requestGapNanos()).isEqualTo(20 * MILLISECOND);
     }
 
     @Test
-    void stepsFireBetweenRecordsOnlyWithCoresToSpare() {
-        assertThat(pacing.firesBetweenRecords()).isTrue();
+    void framesWaitOnlyUnderPressure() {
+        pacing.committed(1_000 * MILLISECOND);
+        long now = run(0, 10, 1);
+        assertThat(pacing.nextFramesNanos()).isEqualTo(now);
 
         pressure = 1;
-        pacing.logged(0);
-
-        assertThat(pacing.firesBetweenRecords()).isFalse();
+        pacing.logged(now);
+        assertThat(pacing.nextFramesNanos() - now).isEqualTo(Pacing.MAX_GAP_NANOS / 4);
     }
 
     /** Takes a hundred turns, and returns the time of the last. */

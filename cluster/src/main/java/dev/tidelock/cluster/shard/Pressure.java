@@ -1,4 +1,4 @@
-package dev.tidelock.replication;
+package dev.tidelock.cluster.shard;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * How short of processor time this machine is, from 0 to 1. Messages and fsyncs cost far more than what they carry, so
  * under pressure a server waits a little to make fewer of them, which shortens the waits for a core by more. Any thread.
  */
-public final class Pressure {
+final class Pressure {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The launcher sets it, because it tells each server of a shared machine that it has only its share. */
@@ -26,7 +26,7 @@ public final class Pressure {
     private Pressure() {}
 
     /** It samples only when asked, so that an idle server pays nothing. */
-    public static double now() {
+    static double now() {
         long sampledAt = SAMPLED_AT_NANOS.get();
         long now = System.nanoTime();
         if (now - sampledAt > SAMPLE_NANOS && SAMPLED_AT_NANOS.compareAndSet(sampledAt, now)) {

@@ -1,4 +1,4 @@
-package dev.tidelock.replication;
+package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
