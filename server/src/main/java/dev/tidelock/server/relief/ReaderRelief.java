@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReaderRelief {
     static final long TICK_MILLIS = 20;
 
+    private static final long LATE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * TICK_MILLIS);
+
     /** A follower hears of a commit with the next record. After so long without an answer, none is likely to come. */
     private static final long LULL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -50,6 +52,8 @@ public final class ReaderRelief {
     /** Null while there is no feed. */
     private @Nullable Unconfirmed unconfirmed;
 
+    private long lookedAtNanos;
+    private long stalledNanos;
     private long firstNewSeq;
     private long firstFedSeq;
     private long troubledAtNanos;
@@ -68,13 +72,14 @@ public final class ReaderRelief {
     ReaderRelief(Surroundings surroundings, long leastBytesPerSecond, Consumer<Response> reader) {
         this.surroundings = surroundings;
         this.reader = reader;
-        restEndsNanos = surroundings.nowNanos();
+        lookedAtNanos = surroundings.nowNanos();
+        restEndsNanos = lookedAtNanos;
         demand = new Demand(leastBytesPerSecond, restEndsNanos);
     }
 
     /** Sees each of the reader's requests before the shard does. */
     public void hear(Request request) {
-        long nowNanos = surroundings.nowNanos();
+        long nowNanos = nowNanos();
         long firstAsked = Long.MAX_VALUE;
         for (Takes run : request.getTakesList()) {
             demand.asked(run.getFirstSeq(), run.getFirstSeq() + run.getCount() - 1);
@@ -97,7 +102,7 @@ public final class ReaderRelief {
 
     /** Takes each of the shard's responses. */
     public void answer(Response response) {
-        long nowNanos = surroundings.nowNanos();
+        long nowNanos = nowNanos();
         Completions completions = Completions.of(response);
         demand.answered(completions);
         doneSaved = Math.max(doneSaved, response.getDoneSaved());
@@ -136,7 +141,7 @@ public final class ReaderRelief {
         if (fed == null) {
             return;
         }
-        long nowNanos = surroundings.nowNanos();
+        long nowNanos = nowNanos();
         if (fed.isWithholding() && nowNanos - troubledAtNanos >= STEADY_NANOS) {
             lapses = 0;
             restNanos = FIRST_REST_NANOS;
@@ -154,6 +159,19 @@ public final class ReaderRelief {
             announced = true;
             surroundings.announceCommits();
         }
+    }
+
+    /**
+     * Leaves out this server's own stalls, in which it neither read reports nor told followers of commits. Blaming the
+     * feed for them would give it back its readers just when it is short of time.
+     */
+    private long nowNanos() {
+        long realNanos = surroundings.nowNanos();
+        if (unconfirmed != null) {
+            stalledNanos += Math.max(0, realNanos - lookedAtNanos - LATE_TICK_NANOS);
+        }
+        lookedAtNanos = realNanos;
+        return realNanos - stalledNanos;
     }
 
     private void considerFeed(long nowNanos) {

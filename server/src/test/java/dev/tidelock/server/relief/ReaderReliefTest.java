@@ -85,6 +85,16 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     }
 
     @Test
+    void aStallOfTheLeaderIsNotBlamedOnTheFeed() {
+        flow(1_000, HEAVY, 30);
+        sent.clear();
+        nowMillis += 300;
+        relief.tick();
+        flow(1_000, HEAVY, 30);
+        assertThat(sent).isEmpty();
+    }
+
+    @Test
     void aLostFeedIsMadeUpForAtOnce() {
         flow(1_000, HEAVY, 30);
         relief.hear(Request.newBuilder().setFeedLost(true).build());
