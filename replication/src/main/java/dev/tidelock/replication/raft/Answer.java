@@ -3,7 +3,7 @@ package dev.tidelock.replication.raft;
 /**
  * What a copy tells one that has just started.
  *
- * @param position the end of its log, all of it fsynced
+ * @param position the end of its log, all of it fsynced; or of what is committed, if that log does not make it a member
  * @param members the latest in its log; if that is empty, those it was started with
  * @param change how its log came by those members
  * @param incomplete whether it knows that it lacks records which the group once had

@@ -63,7 +63,7 @@ public record Members(List<String> current, List<String> outgoing) {
         return ByteBuffer.wrap(output.toByteArray());
     }
 
-    static Members ofPayload(ByteBuffer payload) {
+    public static Members ofPayload(ByteBuffer payload) {
         return readFrom(ByteStreams.newDataInput(payload.array(), payload.arrayOffset() + payload.position()));
     }
 

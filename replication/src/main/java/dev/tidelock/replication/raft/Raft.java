@@ -175,6 +175,10 @@ public final class Raft {
 
     /** A snapshot is on the disk, whether this copy took it or fetched it. The log before the last one can go. */
     public void snapshotSaved(Checkpoint snapshot) {
+        // The server that sent it may have moved on since it was asked.
+        if (snapshot.position().term() > term) {
+            enterTerm(snapshot.position().term(), "");
+        }
         checkState(leading == null || log.matches(snapshot.position()), "a leader's log lacks a committed entry");
         long previousIndex = log.snapshot().index();
         log.snapshotSaved(snapshot);
@@ -385,7 +389,9 @@ public final class Raft {
 
     Answer answer() {
         boolean lacksRecords = incomplete || (log.last().equals(Position.EMPTY) && host.hadRecords());
-        return new Answer(term, log.last(), leading != null, log.members(), log.lastChange(), lacksRecords);
+        // A copy that is only about to join cannot lead, so nobody could reach a floor that it alone has.
+        Position position = log.members().all().contains(self) ? log.last() : log.positionAt(log.commitIndex());
+        return new Answer(term, position, leading != null, log.members(), log.lastChange(), lacksRecords);
     }
 
     /** {@code serving} says whether the state machine has been told that it leads. */
