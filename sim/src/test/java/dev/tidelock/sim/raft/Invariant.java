@@ -4,6 +4,12 @@ package dev.tidelock.sim.raft;
 enum Invariant {
     /** No two copies send entries, or are told that they lead, in one term. */
     ONE_LEADER_A_TERM,
+    /** No copy votes for two candidates that are both still running in one term, whatever befell its disk. */
+    ONE_VOTE_A_TERM,
+    /** A leader has votes for its present campaign from a majority, and during a change from one of each list. */
+    ELECTED_BY_A_MAJORITY,
+    /** A leader moves its commit index only to an entry of its own term. */
+    COMMITS_ONLY_ITS_OWN_TERM,
     /** Every copy applies the same records in the same order, and every snapshot stands for a prefix of them. */
     SAME_HISTORY,
     /** A new leader has every record that was committed, and no record of an earlier term commits after it begins. */

@@ -1,22 +1,15 @@
 package dev.tidelock.sim.raft;
 
 import static dev.tidelock.sim.raft.Invariant.NOTHING_COMMITTED_IS_LOST;
-import static dev.tidelock.sim.raft.Invariant.ONE_LEADER_A_TERM;
 import static dev.tidelock.sim.raft.Invariant.PREFIX_OF_EACH_TERM;
 import static dev.tidelock.sim.raft.Invariant.SAME_HISTORY;
 
 import dev.tidelock.replication.raft.Message;
-import dev.tidelock.replication.raft.Position;
-import dev.tidelock.replication.storage.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
-/** Judges one group by what its state machines are told and what its copies send. It looks inside no copy. */
+/** Judges one group by what its state machines are told. It looks inside no copy. */
 final class Referee {
     /** A state machine after so many records, of which the last was that number in that term. */
     record State(int records, long term, long number, long hash) {
@@ -43,19 +36,13 @@ final class Referee {
 
     private final World world;
     private final List<State> history = new ArrayList<>(List.of(State.EMPTY));
-    private final Map<Long, Server> leaders = new HashMap<>();
-
-    /** By term, the last entry of its own that its leader has announced as committed. */
-    private final NavigableMap<Long, Long> committed = new TreeMap<>();
-
-    /** By term, where its leader's log ended when it was elected. */
-    private final Map<Long, Position> inherited = new HashMap<>();
-
+    private Scrutineer scrutineer;
     private long servingTerm;
     private long confirmations;
 
     Referee(World world) {
         this.world = world;
+        scrutineer = new Scrutineer(world);
     }
 
     State latest() {
@@ -101,7 +88,7 @@ final class Referee {
     }
 
     void serves(Server server, long term, State state) {
-        leads(server, term);
+        scrutineer.leads(server, term);
         servingTerm = Math.max(servingTerm, term);
         if (state.records() + 1 < history.size()) {
             State next = history.get(state.records() + 1);
@@ -109,55 +96,14 @@ final class Referee {
         }
     }
 
-    private void leads(Server server, long term) {
-        Server first = leaders.computeIfAbsent(term, _ -> server);
-        ONE_LEADER_A_TERM.require(first.equals(server), "%s and %s lead in term %d", first, server, term);
-    }
-
     void overhear(Server from, Message message) {
-        switch (message) {
-            case Message.Append append -> overhearAppend(from, append);
-            case Message.Ballot ballot when ballot.granted() -> world.moment("ballot is granted", from);
-            case Message.VoteRequest request when !request.pre() -> world.moment("votes are asked for", from);
-            case Message.Saved _ -> world.moment("entries are acknowledged", from);
-            case Message.Mismatch _ -> world.moment("logs differ", from);
-            case Message.Reply _ -> world.moment("gate is answered", from);
-            case Message.Fetch _ -> world.moment("snapshot is fetched", from);
-            case Message.Resign _ -> world.moment("leader resigns", from);
-            default -> {}
-        }
+        scrutineer.overhear(from, message);
     }
 
-    private void overhearAppend(Server from, Message.Append append) {
-        long term = append.term();
-        Position previous = append.previous();
-        if (!leaders.containsKey(term)) {
-            leads(from, term);
-            inherited.put(term, previous);
-            Map.Entry<Long, Long> last = committed.lowerEntry(term);
-            Position needed = last == null ? Position.EMPTY : new Position(last.getKey(), last.getValue());
-            NOTHING_COMMITTED_IS_LOST.require(
-                    previous.compareTo(needed) >= 0, "%s is elected at %s, below %s", from, previous, needed);
-            world.moment("leader is elected", from);
-            return;
-        }
-        leads(from, term);
-        Position start = inherited.get(term);
-        if (start != null && append.commitIndex() > start.index()) {
-            committed.merge(term, append.commitIndex(), Math::max);
-        }
-        if (previous.term() == term && append.entries().stream().anyMatch(Entry::membership)) {
-            world.moment("members are changing", from);
-        }
-    }
-
-    /** An operator has given up the records that no survivor holds. */
+    /** An operator has given up the records that no survivor holds. The survivors may not know the latest terms. */
     void forgetAfter(int records) {
         history.subList(records + 1, history.size()).clear();
-        committed.clear();
-        inherited.clear();
-        // The survivors may never have heard of the latest terms.
-        leaders.clear();
+        scrutineer = new Scrutineer(world);
         servingTerm = 0;
     }
 }
