@@ -98,6 +98,10 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
             for (int left = atEndOfCycle.size(); left > 0; left--) {
                 safeExecute(atEndOfCycle.remove());
             }
+            long restNanos = beganNanos + Trial.beatNanos - nowNanos();
+            if (restNanos > 50_000 && sleep.canBlock()) {
+                java.util.concurrent.locks.LockSupport.parkNanos(restNanos);
+            }
         }
         finish();
     }
@@ -145,6 +149,9 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
 
     @Override
     public Executor strand() {
+        if (Boolean.getBoolean("tidelock.trial.ownThreads")) {
+            return java.util.concurrent.Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("strand").factory());
+        }
         return new Strand(ready -> {
             readyStrands.add(ready);
             wake();

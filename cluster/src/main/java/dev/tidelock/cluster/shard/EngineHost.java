@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.net.Trial;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
@@ -58,6 +59,7 @@ public final class EngineHost implements Leadership {
     private final Map<String, Long> fences;
     private final Turns turns;
     private boolean finished;
+    private long spokeNanos;
 
     EngineHost(
             Loop loop,
@@ -126,7 +128,7 @@ public final class EngineHost implements Leadership {
             tally.framesDropped.increment();
         } else if (!ended) {
             inbox.addFrame(message.length, engine -> {
-                int nextHop = turns.pass(message, offset);
+                int nextHop = !Trial.parcels ? -1 : turns.pass(message, offset);
                 if (nextHop >= 0) {
                     surroundings.pass(term, nextHop, message);
                 } else {
@@ -266,14 +268,18 @@ public final class EngineHost implements Leadership {
         relayDue = false;
         long now = nowNanos();
         if (turns.hasRoom() && turns.allowedNanos() <= now && turns.wantedNanos() <= now) {
+            spokeNanos = now;
             turns.take(surroundings.group());
+        } else if (turns.hasRoom() && relay && now < spokeNanos + Trial.relayGapNanos) {
+            relayDue = true;
         } else if (turns.hasRoom() && relay) {
+            spokeNanos = now;
             turns.relay();
         }
         // Set before the look at the inbox, so that an input either is seen or wakes the strand.
         wakeOnInput = true;
         long dueNanos = turns.dueNanos();
         wakeOnInput = dueNanos > turns.allowedNanos();
-        alarm.set(dueNanos);
+        alarm.set(relayDue ? Math.min(dueNanos, spokeNanos + Trial.relayGapNanos) : dueNanos);
     }
 }

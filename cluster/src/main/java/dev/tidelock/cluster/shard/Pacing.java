@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.net.Trial;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -53,18 +54,20 @@ final class Pacing {
 
     /** How long answers that nobody is blocked on may gather: a bounded share of a wait that is long anyway. */
     long gatheringNanos() {
+ if (Trial.gatherNanos >= 0) return Trial.gatherNanos;
         return byPressure(
                 Math.min(2 * commitNanos, MAX_GATHERING_NANOS), Math.min(6 * commitNanos, PRESSED_GATHERING_NANOS));
     }
 
     /** Advice for writers. It follows the commit, not their whole wait, which a long cut stretches on idle machines. */
     long requestGapNanos() {
+ if (Trial.requestGapNanos >= 0) return Trial.requestGapNanos;
         return byPressure(Math.min(commitNanos, MAX_REQUEST_GAP_NANOS), PRESSED_REQUEST_GAP_NANOS);
     }
 
     /** A round that need not wait for the next record ends a gap sooner, but rounds are then smaller and more. */
     boolean firesBetweenRecords() {
-        return pressure < FIRING_PRESSURE;
+        return Trial.fire >= 0 ? Trial.fire > 0 : pressure < FIRING_PRESSURE;
     }
 
     void committed(long tookNanos) {
@@ -73,6 +76,8 @@ final class Pacing {
 
     /** The earliest time for the next turn. */
     long nextTurnNanos(int uncommittedRecords) {
+ if (uncommittedRecords >= Trial.outstanding) return outputAtNanos + 50_000_000;
+ if (Trial.recordGapNanos >= 0) return outputAtNanos + Trial.recordGapNanos;
         double busy = Math.clamp((load - QUIET_INPUTS) / (BUSY_INPUTS - QUIET_INPUTS), 0, 1);
         long gap = (long) (busy * BUSY_GAP_NANOS);
         if (uncommittedRecords > 0) {

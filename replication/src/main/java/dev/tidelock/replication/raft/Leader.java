@@ -153,6 +153,9 @@ public final class Leader {
             resign("", "its disk has stalled");
         } else if (now >= heartbeatNanos) {
             heartbeatNanos = nextHeartbeatNanos();
+            for (Progress follower : followers.values()) {
+                follower.trails = followers.values().stream().anyMatch(other -> other.roundTripNanos < follower.roundTripNanos && other.isWithin(CLOSE_BEHIND_NANOS));
+            }
             followers.values().forEach(Progress::heartbeat);
             advance();
         }

@@ -1,5 +1,6 @@
 package dev.tidelock.replication.raft;
 
+import dev.tidelock.net.Trial;
 import dev.tidelock.replication.raft.Message.Append;
 import dev.tidelock.replication.raft.Message.Mismatch;
 import dev.tidelock.replication.storage.Entry;
@@ -19,7 +20,11 @@ final class Progress {
 
     private static final long MESSAGE_BYTES = 512 << 10;
 
-    private record Flight(long lastIndex, long bytes) {}
+    private record Flight(long lastIndex, long bytes, long sentNanos) {}
+
+    long roundTripNanos;
+    boolean trails;
+    private long sentNanos;
 
     private final String server;
     private final long term;
@@ -80,6 +85,9 @@ final class Progress {
 
     /** Sends what the window has room for. */
     void stream() {
+        if (trails && host.nowNanos() < sentNanos + Trial.trailNanos && log.last().index() - nextIndex < 64) {
+            return;
+        }
         while (!probing && !loading && !ended && nextIndex <= log.last().index() && bytesInFlight < WINDOW_BYTES) {
             if (nextIndex <= log.baseIndex()) {
                 probeAfter(nextIndex - 1);
@@ -117,7 +125,8 @@ final class Progress {
             for (Entry entry : entries) {
                 bytes += entry.weight();
             }
-            flights.add(new Flight(entries.getLast().index(), bytes));
+            flights.add(new Flight(entries.getLast().index(), bytes, host.nowNanos()));
+            sentNanos = host.nowNanos();
             bytesInFlight += bytes;
             nextIndex = entries.getLast().index() + 1;
         }
@@ -125,6 +134,7 @@ final class Progress {
 
     /** Its reply, or the mismatch, also makes up for any message that was lost. */
     void heartbeat() {
+        stream();
         if (probing || isPresent()) {
             probe();
         } else {
@@ -157,6 +167,7 @@ final class Progress {
             goalIndex = log.commitIndex();
         }
         while (!flights.isEmpty() && flights.element().lastIndex() <= index) {
+            roundTripNanos += (repliedNanos - flights.element().sentNanos() - roundTripNanos) / 16;
             bytesInFlight -= flights.remove().bytes();
         }
         if (index >= nextIndex - 1) {
