@@ -107,9 +107,9 @@ final class Deployer {
                 return new Undeploy.Reply(name, 0);
             }
             Deployment running = writer.committed().requireDeployed(name);
-            List<Inheritance.Held> holdings = rollouts.glance(name, running.layout());
+            List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
             if (!request.force()) {
-                Rollout.requireDelivered(name, holdings, running.layout());
+                Rollout.requireDelivered(name, stocks, running.layout());
             }
             writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
             long dropped = rollouts.finish(name);
@@ -142,7 +142,7 @@ final class Deployer {
         slots.makeUsed(plan, edit);
         Definition definition = new Definition(request.connector(), request.placement(), plan);
         edit.put(edit.version(), definition);
-        return new Placed(definition, Layouts.of(edit.version(), digest, request.connector(), plan));
+        return new Placed(definition, Layouts.of(edit.version(), digest, definition));
     }
 
     /** If a shard does not answer, the difference can still be shown, but the change is not begun. */

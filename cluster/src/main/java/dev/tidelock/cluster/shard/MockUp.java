@@ -7,8 +7,8 @@ import dev.tidelock.cluster.Venue;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
@@ -38,11 +38,19 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
         this.name = name;
         for (Part part :
                 Planner.plan(name, 1, connector, rules, ShardSlot.madeUp(rules)).parts()) {
-            Engine engine = ShardState.empty(part.shard()).lead(TERM, EngineHost.nowNanos());
+            Engine engine = CommittedState.empty(part.shard()).lead(TERM, EngineHost.nowNanos());
             engine.admin().install(part, List.of(), () -> {});
             hosts.put(
                     part.shard(),
-                    new EngineHost(loop, part.shard(), TERM, engine, Map.of(), new Vacuum(), new Tally()));
+                    new EngineHost(
+                            loop,
+                            part.shard(),
+                            TERM,
+                            engine,
+                            Map.of(),
+                            ShardMachine::engineRecord,
+                            new Vacuum(),
+                            new Tally()));
             part.fragments().stream()
                     .flatMap(fragment -> fragment.ends().stream())
                     .filter(end -> end.kind() == End.Kind.PUT || end.kind() == End.Kind.TAKE)

@@ -1,7 +1,11 @@
 package dev.tidelock.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.shard.CommittedState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -26,7 +30,7 @@ final class Shard {
         this.id = id;
         this.world = world;
         this.random = random;
-        this.committed = ShardState.empty(id);
+        this.committed = CommittedState.empty(id);
         elect();
     }
 
@@ -52,6 +56,18 @@ final class Shard {
         committed.apply(record);
     }
 
+    /** The state stands for all copies, so it takes half of the records as the leader's would. */
+    void applyOwn(Turn turn) {
+        ByteString record = requireNonNull(turn.record());
+        if (record.size() % 2 == 0) {
+            apply(record);
+        } else {
+            world.auditor.apply(id, record);
+            world.vigil.review();
+            committed.applyOwn(turn);
+        }
+    }
+
     void electAfter(long gapNanos) {
         current = null;
         world.clock.after(gapNanos, this::elect);
@@ -63,7 +79,7 @@ final class Shard {
             try {
                 ByteString.Output snapshot = ByteString.newOutput();
                 committed.snapshot().writeTo(snapshot);
-                committed = ShardState.restore(snapshot.toByteString().newInput());
+                committed = CommittedState.restore(snapshot.toByteString().newInput());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

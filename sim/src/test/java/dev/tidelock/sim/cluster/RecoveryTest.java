@@ -10,6 +10,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Stories in which a seeded or measured run once found a fault. */
 class RecoveryTest {
     @Test
+    void aCoordinatorWithNoEndsOfItsOwnFiresWhenItIsThawedLast() {
+        Lockstep merger = new Lockstep("(a, b, out) { sync(a, m) sync(b, m) sync(m, out) }", "a=0 b=1 m=2 out=3");
+        merger.host(2).engine.admin().freeze(1, true, () -> {});
+        merger.open("out").take();
+        Service writer = merger.open("a");
+        writer.put(Service.item(1));
+        merger.run(500);
+        assertThat(writer.completions()).isZero();
+
+        merger.host(2).engine.admin().freeze(1, false, () -> {});
+
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
     void aDeposedWritingHalfIgnoresCreditForItsSuccessorsItems() {
         Lockstep cluster = new Lockstep("(in, out) { fifo<2>(in, out) }", "in=0 out=1");
         Lockstep.Host deposed = cluster.host(0);
@@ -29,7 +44,7 @@ class RecoveryTest {
         assertThat(out.taken).containsExactly(Service.item(7));
     }
 
-    /** The pauses end at different points of the voter's period of asking. */
+    /** The pauses end at different points of the participant's period of asking. */
     @ParameterizedTest
     @ValueSource(longs = {700, 725, 750, 775})
     void aRouteThatLostADecisionMendsWithoutATimerOrAWastedRound(long pauseMillis) {
