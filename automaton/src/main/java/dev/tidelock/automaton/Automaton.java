@@ -25,8 +25,27 @@ public interface Automaton {
      * Finds an allowed, connected step, or returns false if there is none. The caller makes the step's uses visible
      * through {@link Ends} before it calls again.
      */
-    boolean next(Step step);
+    default boolean next(Step step) {
+        return next(step, Patience.ENDLESS);
+    }
+
+    /** As {@link #next(Step)}, or it throws {@link Patience.RanOut}. Nothing is lost then, but the next call starts over. */
+    boolean next(Step step, Patience patience);
+
+    /**
+     * Searches other ends, such as a copy of the automaton's own. Another thread may do so, if meanwhile nothing is called but
+     * {@code explain}. Every change since the copy was made must be woken afterwards.
+     */
+    boolean next(Step step, Ends seen, Patience patience);
 
     /** Why no step uses this end, supposing that it is ready. Empty if one could. */
-    List<Obstacle> explain(int end);
+    default List<Obstacle> explain(int end) {
+        return explain(end, Patience.ENDLESS);
+    }
+
+    /** As {@link #explain(int)}, or it throws {@link Patience.RanOut}. */
+    List<Obstacle> explain(int end, Patience patience);
+
+    /** Explains other ends. Any thread may do so at any time. */
+    List<Obstacle> explain(int end, Ends seen, Patience patience);
 }

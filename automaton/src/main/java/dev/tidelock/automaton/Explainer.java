@@ -17,6 +17,7 @@ final class Explainer implements View {
     private final Circuit circuit;
     private final View actual;
     private final IntSet supposed;
+    private final Effort effort = new Effort();
     private final Search search;
     private final Judge judge;
 
@@ -26,8 +27,8 @@ final class Explainer implements View {
         supposed = new IntSet(circuit.terminals);
         Decision.Preferences preferences =
                 new Decision.Preferences(new Ages(circuit, ends), null, new int[circuit.atoms]);
-        search = new Search(circuit, this, preferences, true);
-        judge = new Judge(circuit, ends, preferences);
+        search = new Search(circuit, this, preferences, true, effort);
+        judge = new Judge(circuit, ends, preferences, effort);
     }
 
     @Override
@@ -48,7 +49,8 @@ final class Explainer implements View {
         return actual.usable(end) ? actual.cell(end) : UNKNOWN_CONTENT;
     }
 
-    List<Obstacle> explain(int end) {
+    List<Obstacle> explain(int end, Patience patience) {
+        effort.begin(patience);
         if (circuit.firstWire[end] == circuit.firstWire[end + 1]) {
             return List.of();
         }

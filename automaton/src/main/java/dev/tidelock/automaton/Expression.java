@@ -33,11 +33,17 @@ final class Expression {
         return text;
     }
 
+    /** Equalities between arguments that must all hold for the result to be true. */
+    List<Equality> equalities() {
+        return Equality.in(syntax, variables);
+    }
+
     CelExpr syntax() {
         return syntax;
     }
 
-    boolean holds(Value item) throws ExpressionException {
+    boolean holds(Effort effort, Value item) throws ExpressionException {
+        Items.announce(item, effort);
         try {
             Boolean truth = shortCut == null ? null : shortCut.apply(item);
             if (truth != null) {
@@ -46,26 +52,27 @@ final class Expression {
         } catch (IOException e) {
             throw failure(e);
         }
-        if (evaluate(item) instanceof Boolean truth) {
+        if (evaluate(effort, item) instanceof Boolean truth) {
             return truth;
         }
         throw new ExpressionException(text, "the result is neither true nor false");
     }
 
-    Value apply(Value... arguments) throws ExpressionException {
+    Value apply(Effort effort, Value... arguments) throws ExpressionException {
         try {
-            return Items.encode(evaluate(arguments));
+            return Items.encode(evaluate(effort, arguments));
         } catch (IOException e) {
             throw failure(e);
         }
     }
 
     /** Asks the library, whatever the expression's shape. */
-    Object evaluate(Value... arguments) throws ExpressionException {
-        Meter meter = new Meter(tariff);
+    Object evaluate(Effort effort, Value... arguments) throws ExpressionException {
+        Meter meter = new Meter(tariff, effort);
         try {
             Map<String, Object> bindings = Maps.newHashMapWithExpectedSize(arguments.length);
             for (int i = 0; i < arguments.length; i++) {
+                Items.announce(arguments[i], effort);
                 bindings.put(variables.get(i), Items.tree(arguments[i]));
             }
             Object result = meter.run(program, bindings);

@@ -64,7 +64,8 @@ public final class Expressions {
     /** Loads the library, which the first expression to be compiled and the first to be run would wait for. */
     public static void warmUp() {
         try {
-            var _ = compile("{'large': value.size > 1}", List.of(ITEM)).apply(Value.json("{\"size\": 2}"));
+            var _ = compile("{'large': value.size > 1}", List.of(ITEM))
+                    .apply(new Effort(), Value.json("{\"size\": 2}"));
         } catch (ExpressionException e) {
             throw new IllegalStateException(e);
         }

@@ -22,6 +22,7 @@ final class Flow {
     final View view;
     final Colouring colouring;
     final RuleFiring rules;
+    final Effort effort;
 
     /** If not null, every wire that flows there must flow here too. */
     @Nullable
@@ -44,7 +45,8 @@ final class Flow {
     private int spread;
     private long work;
 
-    Flow(Circuit circuit, View view, Ages ages) {
+    Flow(Circuit circuit, View view, Ages ages, Effort effort) {
+        this.effort = effort;
         this.circuit = circuit;
         this.view = view;
         colouring = new Colouring(circuit);
@@ -155,6 +157,7 @@ final class Flow {
         while (!conflicted && spread < colouring.nodes.size()) {
             int node = colouring.nodes.get(spread++);
             int[] readers = circuit.readers[node];
+            effort.spend(readers.length);
             for (int i = 0; i < readers.length && !conflicted; i++) {
                 work++;
                 arrive(readers[i], node, colouring.nodeCause[node]);
@@ -174,7 +177,7 @@ final class Flow {
 
     Value apply(Expression expression, Value... arguments) throws ExpressionException {
         if (colouring.resultBytes <= Step.MOST_BYTES) {
-            Value result = expression.apply(arguments);
+            Value result = expression.apply(effort, arguments);
             colouring.resultBytes += result.size();
             if (colouring.resultBytes <= Step.MOST_BYTES) {
                 return result;
@@ -273,7 +276,7 @@ final class Flow {
             if (circuit.kind[atom] == Kind.TRANSFORMER) {
                 result = apply(expression, item);
             } else {
-                result = expression.holds(item) ? item : null;
+                result = expression.holds(effort, item) ? item : null;
             }
         } catch (ExpressionException e) {
             expressionFailed(e, origin, cause, node);

@@ -35,12 +35,16 @@ final class Judge {
     private final Colouring.Mark assumed = new Colouring.Mark();
     private final IntList losers = new IntList();
 
-    Judge(Circuit circuit, Ends ends, Decision.Preferences preferences) {
+    Judge(Circuit circuit, Ends ends, Decision.Preferences preferences, Effort effort) {
         this.circuit = circuit;
         view = new View.Possible(circuit, ends);
         reasons = new IntSet(circuit.ends);
         rivals = new Search(
-                circuit, view, new Decision.Preferences(preferences.ages(), null, preferences.firstRule()), false);
+                circuit,
+                view,
+                new Decision.Preferences(preferences.ages(), null, preferences.firstRule()),
+                false,
+                effort);
     }
 
     /** The lossy or priority merger at which the candidate is, or may be, ruled out. None if it is allowed. */
@@ -109,6 +113,7 @@ final class Judge {
     private boolean hasReason(Colouring candidate, int merger) {
         Map<Integer, Boolean> drops = new HashMap<>();
         IntPredicate mayDrop = filter -> drops.computeIfAbsent(filter, _ -> mayFlow(circuit.firstNode(filter), filter));
+        rivals.flow.effort.spend(circuit.wires);
         return new Reasons(rivals.flow, candidate, mayDrop).fromNode(circuit.firstWire[merger]);
     }
 

@@ -44,11 +44,14 @@ final class Meter implements CelEvaluationListener {
     record Tariff(Set<Long> free, Map<Long, CelExpr.CelCall> searches) {}
 
     private final Tariff tariff;
+    private final Effort effort;
     private final Map<Long, String> texts = new HashMap<>();
     private long cost;
+    private long spent;
     private long walkedElements;
 
-    Meter(Tariff tariff) {
+    Meter(Tariff tariff, Effort effort) {
+        this.effort = effort;
         this.tariff = tariff;
     }
 
@@ -100,7 +103,7 @@ final class Meter implements CelEvaluationListener {
     }
 
     boolean exceeded() {
-        return cost + walkedElements / WALKED_ELEMENTS_PER_UNIT > MAX_COST;
+        return total() > MAX_COST;
     }
 
     @Override
@@ -164,5 +167,12 @@ final class Meter implements CelEvaluationListener {
         if (exceeded()) {
             throw new IllegalStateException(EXCEEDED);
         }
+        long more = total() - spent;
+        spent += more;
+        effort.spend(more);
+    }
+
+    private long total() {
+        return cost + walkedElements / WALKED_ELEMENTS_PER_UNIT;
     }
 }

@@ -57,7 +57,7 @@ final class Region implements View {
         this.storeOf = storeOf;
         origins = IntStream.range(0, circuit.atoms).filter(circuit::originates).toArray();
         preferences = new Decision.Preferences(new Ages(circuit, requested), null, new int[circuit.atoms]);
-        search = new Search(circuit, this, preferences, true);
+        search = new Search(circuit, this, preferences, true, new Effort());
     }
 
     void suppose(Stores supposedStores, List<Value> putItems) {
@@ -107,7 +107,7 @@ final class Region implements View {
     /** Whether the candidate being shown may fire when just the ports that it uses have requests. */
     boolean allowed() {
         if (judge == null) {
-            judge = new Judge(circuit, requested, preferences);
+            judge = new Judge(circuit, requested, preferences, new Effort());
         }
         boolean allowed = judge.objection(search.colouring, Judge.Leniency.REASONS) == Circuit.NONE;
         network.spend(judge.rivals.takeWork());

@@ -113,7 +113,7 @@ final class RuleFiring {
                 complete = false;
             }
         }
-        if (complete && !mayHold(row.lateGuards)) {
+        if (!mayMatch(row.matches) || (complete && !mayHold(row.lateGuards))) {
             fail();
             return;
         }
@@ -134,6 +134,29 @@ final class RuleFiring {
             Rule.Assignment update = rule.updates().get(i);
             colouring.nextCell[circuit.rules(atom).cells[update.target()]] = evaluate(update.term());
         }
+    }
+
+    /** An input that is to match one that flows is sought next, so that a mismatch is found before others multiply it. */
+    private boolean mayMatch(List<RuleTable.Match> matches) {
+        for (int i = 0; i < matches.size(); i++) {
+            RuleTable.Match match = matches.get(i);
+            int left = input(match.left());
+            int right = input(match.right());
+            if (colouring.flows(left) != colouring.flows(right)) {
+                colouring.need(colouring.flows(left) ? right : left, colouring.atomCause[atom]);
+            } else if (colouring.flows(left) && isMismatch(match.equality(), left, right)) {
+                colouring.inspect(colouring.origin[left]);
+                colouring.inspect(colouring.origin[right]);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isMismatch(Equality equality, int leftNode, int rightNode) {
+        Value left = colouring.value(leftNode);
+        Value right = colouring.value(rightNode);
+        return !View.unknown(left) && !View.unknown(right) && equality.isFalse(left, right, flow.effort);
     }
 
     private int input(int index) {
@@ -192,6 +215,7 @@ final class RuleFiring {
         }
         colouring.inspect(leftOrigin);
         colouring.inspect(origin);
+        flow.effort.read(left.size() + right.size());
         return Items.same(left, right) ? Truth.YES : Truth.NO;
     }
 

@@ -13,6 +13,11 @@ import java.util.Objects;
 
 /** The rules of one rule-based atom, with what each reads worked out. Ports are numbered in a row, inputs first. */
 final class RuleTable {
+    private static final Value TRUE = Value.json("true");
+
+    /** An equality that a guard requires between two inputs. */
+    record Match(int left, int right, Equality equality) {}
+
     /** One rule. */
     static final class Row {
         final Rule rule;
@@ -23,6 +28,9 @@ final class RuleTable {
         final List<Guard> earlyGuards = new ArrayList<>();
 
         final List<Guard> lateGuards = new ArrayList<>();
+
+        /** Parts of the late guards, which can be judged as soon as their two inputs flow. */
+        final List<Match> matches = new ArrayList<>(0);
         /** The ends of the cells that it reads or writes. */
         int[] cells = IntList.NONE;
 
@@ -88,6 +96,7 @@ final class RuleTable {
             BitSet read = new BitSet();
             scan(guard, read, usedCells);
             (read.isEmpty() ? row.earlyGuards : row.lateGuards).add(guard);
+            addMatches(guard, row.matches);
         }
         for (Rule.Assignment update : rule.updates()) {
             usedCells.set(update.target());
@@ -96,6 +105,17 @@ final class RuleTable {
         row.originates |= row.ports.isEmpty();
         row.cells = usedCells.stream().map(cell -> cells[cell]).toArray();
         return row;
+    }
+
+    private void addMatches(Guard guard, List<Match> matches) {
+        if (guard instanceof Guard.Equal(Term.Cel cel, Term.Constant(Value truth)) && truth.equals(TRUE)) {
+            for (Equality equality : expression(cel).equalities()) {
+                if (cel.arguments().get(equality.left().variable()) instanceof Term.Input(int left)
+                        && cel.arguments().get(equality.right().variable()) instanceof Term.Input(int right)) {
+                    matches.add(new Match(left, right, equality));
+                }
+            }
+        }
     }
 
     private void scan(Guard guard, BitSet inputs, BitSet usedCells) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * each failure. Needs are met first, then routers and rules choose, and lossies come last, since losing always works.
  */
 final class Search {
-    /** Finding a step is NP-complete, and one connector must not hold its shard's thread for ever. */
+    /** Finding a step is NP-complete, and one writer must not hold up its region for ever. */
     private static final int MAX_BACKJUMPS = 200_000;
 
     final Flow flow;
@@ -25,11 +25,14 @@ final class Search {
     private long work;
     private boolean mayHaveStrays;
 
+    /** Whether the first decision is among the clients of one source, each of whom has all the backjumps. */
+    private boolean writersAreSeeds;
+
     /** A search that only asks whether a candidate exists need not decide options, and leaves lossies pending. */
-    Search(Circuit circuit, View view, Decision.Preferences preferences, boolean decidesOptions) {
+    Search(Circuit circuit, View view, Decision.Preferences preferences, boolean decidesOptions, Effort effort) {
         this.preferences = preferences;
         this.decidesOptions = decidesOptions;
-        flow = new Flow(circuit, view, preferences.ages());
+        flow = new Flow(circuit, view, preferences.ages(), effort);
         colouring = flow.colouring;
     }
 
@@ -38,6 +41,7 @@ final class Search {
         depth = 0;
         backjumps = 0;
         mayHaveStrays = false;
+        writersAreSeeds = false;
     }
 
     /** Takes back all decisions, and what was assumed since the mark. */
@@ -78,6 +82,7 @@ final class Search {
     void seed(int origin) {
         seed.clear();
         seed.add(origin);
+        writersAreSeeds = origin < flow.circuit.ends;
         push().forOrigins(seed, Circuit.NONE, Causes.NONE);
         takeFirstAlternative();
     }
@@ -173,7 +178,9 @@ final class Search {
             upstream = new Upstream(flow, preferences.outlets());
         }
         int node = colouring.needNode(need);
-        work += upstream.walk(node);
+        long walked = upstream.walk(node);
+        work += walked;
+        flow.effort.spend(walked);
         if (upstream.pendingWire != Circuit.NONE) {
             push().forPending(flow.circuit.atomOf[upstream.pendingWire], upstream.pendingWire);
             takeFirstAlternative();
@@ -224,6 +231,7 @@ final class Search {
         causes.blame(flow.conflict());
         backjumps++;
         work++;
+        flow.effort.spend(depth);
         for (; depth > 0 && !gaveUp(); depth--) {
             if (!causes.blamed(depth)) {
                 continue;
@@ -234,6 +242,9 @@ final class Search {
             }
             int mode = decision.next();
             if (mode != Circuit.NONE) {
+                if (depth == 1 && writersAreSeeds) {
+                    backjumps = 0;
+                }
                 causes.copyBlamedBelow(depth, decision.blamed);
                 flow.undo(decision.mark);
                 take(decision, mode);

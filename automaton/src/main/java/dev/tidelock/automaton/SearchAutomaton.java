@@ -2,6 +2,7 @@ package dev.tidelock.automaton;
 
 import dev.tidelock.automaton.Judge.Leniency;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ final class SearchAutomaton implements Automaton {
 
     private final Circuit circuit;
     private final Ends ends;
+    private final Seen seen;
+    private final Effort effort = new Effort();
     private final View view;
     private final Ages ages;
     private final Decision.Preferences preferences;
@@ -31,22 +34,19 @@ final class SearchAutomaton implements Automaton {
     SearchAutomaton(List<Fragment> fragments, Ends ends) {
         this.ends = ends;
         circuit = new Circuit(fragments);
-        view = new View.Actual(circuit, ends);
-        ages = new Ages(circuit, ends);
+        seen = new Seen(ends);
+        view = new View.Actual(circuit, seen);
+        ages = new Ages(circuit, seen);
         boolean contextual = circuit.has(Kind.LOSSY) || circuit.has(Kind.PRIORITY_MERGER);
         outlets = (contextual || circuit.has(Kind.ROUTER)) ? new Outlets(circuit, view, ages) : null;
         preferences = new Decision.Preferences(ages, outlets, new int[circuit.atoms]);
-        judge = contextual ? new Judge(circuit, ends, preferences) : null;
+        judge = contextual ? new Judge(circuit, seen, preferences, effort) : null;
         overruled = (judge == null || outlets == null) ? null : new Overruled(circuit, judge, outlets);
         seeds = new Seeds(circuit, ages, this::open);
-        search = new Search(circuit, view, preferences, true);
+        search = new Search(circuit, view, preferences, true, effort);
         effects = new Effects(circuit);
         changed = new IntSet(circuit.atoms);
-        for (int atom = 0; atom < circuit.atoms; atom++) {
-            if (circuit.originates(atom)) {
-                changed.add(atom);
-            }
-        }
+        wakeOrigins();
     }
 
     @Override
@@ -55,7 +55,48 @@ final class SearchAutomaton implements Automaton {
     }
 
     @Override
-    public boolean next(Step step) {
+    public boolean next(Step step, Patience patience) {
+        return next(step, ends, patience);
+    }
+
+    @Override
+    public boolean next(Step step, Ends others, Patience patience) {
+        seen.ends = others;
+        effort.begin(patience);
+        try {
+            return find(step);
+        } catch (Patience.RanOut ranOut) {
+            search.reset();
+            step.clear();
+            wakeOrigins();
+            throw ranOut;
+        } finally {
+            seen.ends = ends;
+        }
+    }
+
+    @Override
+    public List<Obstacle> explain(int end, Patience patience) {
+        if (explainer == null) {
+            explainer = new Explainer(circuit, ends);
+        }
+        return explainer.explain(end, patience);
+    }
+
+    @Override
+    public List<Obstacle> explain(int end, Ends others, Patience patience) {
+        return new Explainer(circuit, others).explain(end, patience);
+    }
+
+    private void wakeOrigins() {
+        for (int atom = 0; atom < circuit.atoms; atom++) {
+            if (circuit.originates(atom)) {
+                changed.add(atom);
+            }
+        }
+    }
+
+    private boolean find(Step step) {
         takeInChanges();
         boolean impatient = overruled != null && overruled.resume(seeds);
         if (searchAll(impatient ? Leniency.REASONS : Leniency.NONE, step) || retry(step)) {
@@ -65,14 +106,6 @@ final class SearchAutomaton implements Automaton {
         search.reset();
         step.clear();
         return false;
-    }
-
-    @Override
-    public List<Obstacle> explain(int end) {
-        if (explainer == null) {
-            explainer = new Explainer(circuit, ends);
-        }
-        return explainer.explain(end);
     }
 
     private boolean open(int gate) {
@@ -224,5 +257,39 @@ final class SearchAutomaton implements Automaton {
             }
         }
         search.reset();
+    }
+
+    /** The ends that the present call reads. */
+    private static final class Seen implements Ends {
+        Ends ends;
+
+        Seen(Ends ends) {
+            this.ends = ends;
+        }
+
+        @Override
+        public boolean ready(int end) {
+            return ends.ready(end);
+        }
+
+        @Override
+        public boolean certain(int end) {
+            return ends.certain(end);
+        }
+
+        @Override
+        public long since(int end) {
+            return ends.since(end);
+        }
+
+        @Override
+        public @Nullable Value item(int end, int choice) {
+            return ends.item(end, choice);
+        }
+
+        @Override
+        public @Nullable Value cell(int end) {
+            return ends.cell(end);
+        }
     }
 }

@@ -21,7 +21,9 @@ class ExpressionsTest {
     private static final String CONTENTS = CONSTANTS + " 3 5 true false null [4] {} 1e400 99999999999999999999";
 
     private static String apply(String expression, String item) throws ExpressionException {
-        return Expressions.compile(expression, VALUE).apply(Value.json(item)).toString();
+        return Expressions.compile(expression, VALUE)
+                .apply(new Effort(), Value.json(item))
+                .toString();
     }
 
     @Test
@@ -39,7 +41,7 @@ class ExpressionsTest {
                         "\"2020-01-01T00:00:00Z\""))
                 .isEqualTo("[\"2020-01-01T01:00:00Z\",\"1.5s\",\"YWI=\",3]");
         assertThatThrownBy(() -> apply("value / 0.0", "1.0")).hasMessageContaining("JSON cannot hold");
-        assertThatThrownBy(() -> Expressions.compile("value", VALUE).holds(Value.NULL))
+        assertThatThrownBy(() -> Expressions.compile("value", VALUE).holds(new Effort(), Value.NULL))
                 .hasMessageContaining("neither true nor false");
     }
 
@@ -144,9 +146,9 @@ class ExpressionsTest {
                         : "{\"a\":%s,\"%s\":%s}"
                                 .formatted(pick(random, CONTENTS), pick(random, "a b b b c"), pick(random, CONTENTS));
                 Value item = Value.json(json);
-                assertThat(outcome(() -> expression.holds(item)))
+                assertThat(outcome(() -> expression.holds(new Effort(), item)))
                         .as("%s on %s", expression.text(), json)
-                        .isEqualTo(outcome(() -> expression.evaluate(Value.json(json))));
+                        .isEqualTo(outcome(() -> expression.evaluate(new Effort(), Value.json(json))));
                 answered +=
                         (shortCut != null && outcome(() -> shortCut.apply(item)).isPresent()) ? 1 : 0;
             }

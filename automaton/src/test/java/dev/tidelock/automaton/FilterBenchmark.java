@@ -23,10 +23,10 @@ final class FilterBenchmark {
                 Value item = new Value(StepBenchmark.ITEM, false);
                 for (Expression filter : filters) {
                     boolean holds = switch (way) {
-                        case "short cut" -> filter.holds(item);
-                        case "library" -> filter.evaluate(item).equals(true);
+                        case "short cut" -> filter.holds(new Effort(), item);
+                        case "library" -> filter.evaluate(new Effort(), item).equals(true);
                         default ->
-                            filter.evaluate(new Value(StepBenchmark.ITEM, false))
+                            filter.evaluate(new Effort(), new Value(StepBenchmark.ITEM, false))
                                     .equals(true);
                     };
                     passed += holds ? 1 : 0;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +69,27 @@ class WhyCausesTest {
         send("doubt", "out", session -> session.take(2, Session.NO_TIMEOUT));
 
         await("doubt/in", "earlier-seq out");
+    }
+
+    @Test
+    void costlyFiltersAreNamedAndHoldUpNoOtherRegion() {
+        cluster.deploy("costly", """
+    import reo.filter;
+    main(in, out, a, b) {
+      sync(in, x[0]) fifo<10000>(x[20], out) fifo<9>(a, b)
+      { filter<"value.all(a, value.exists_one(b, b == a))">(x[i], x[i + 1]) | i : <0..19> }
+    }""", at("*", "a"));
+        Value list = Value.json(IntStream.range(0, 95).boxed().toList().toString());
+        send(
+                "costly",
+                "in",
+                session -> IntStream.rangeClosed(1, 10_000).forEach(seq -> session.put(seq, list, Session.NO_TIMEOUT)));
+
+        String cause =
+                "structure each step takes long to find, since the expressions are costly or many waiting items must be tried together";
+        await("costly/in", cause);
+        new TestClient(cluster, "costly", "a").put("1");
+        await("costly/in", cause);
     }
 
     @Test

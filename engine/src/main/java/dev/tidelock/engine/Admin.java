@@ -56,7 +56,7 @@ public interface Admin {
     void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved);
 
     /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
-    Explanation why(long deployment, int region, int shard, End.Kind kind, String name);
+    void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer);
 
     /** Tells the listener of each saved step that this shard decides for the deployment, until the result is run. */
     Runnable trace(long deployment, Consumer<TracedStep> listener);

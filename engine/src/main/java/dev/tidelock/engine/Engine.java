@@ -19,6 +19,9 @@ public interface Engine {
      */
     Session open(String connector, String port, String client, boolean resume, Caller caller);
 
+    /** To be called before the first turn. Without it, the host is {@link Host#NONE}. */
+    void attach(Host host);
+
     /** A frame that another shard's engine sent. Frames may be lost, repeated and reordered. */
     void receive(ByteString frame);
 
@@ -30,7 +33,7 @@ public interface Engine {
      */
     int pass(byte[] frame, int offset, long nowNanos);
 
-    /** Fires what can fire, and returns what the host must do. */
+    /** Fires what can fire, for about {@link Host#turnNanos} at most, and returns what the host must do. */
     Turn turn(long nowNanos);
 
     /** A turn that returns no record, for a host that spaces its records. Its effects join that of the next {@link #turn}. */
@@ -44,6 +47,9 @@ public interface Engine {
 
     /** When the next turn is due if no input arrives. It may lie in the past. */
     long nextTurnNanos();
+
+    /** Whether the last turn ran out of time, so that {@link #fire} has more to do at once. */
+    boolean isBehind();
 
     Admin admin();
 }

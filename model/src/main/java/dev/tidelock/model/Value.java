@@ -27,7 +27,7 @@ public final class Value {
     private final int size;
     // These three are racy but idempotent, like the hash of a String.
     private long fingerprint;
-    private @Nullable Object decoded;
+    private volatile @Nullable Object decoded;
     private boolean shared;
 
     public Value(ByteString bytes, boolean opaque) {

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Value;
@@ -217,6 +218,14 @@ final class StubShard implements Leadership, Engine {
     @Override
     public Turn relay(long nowNanos) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void attach(Host host) {}
+
+    @Override
+    public boolean isBehind() {
+        return false;
     }
 
     @Override

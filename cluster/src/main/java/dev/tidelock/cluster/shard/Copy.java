@@ -262,6 +262,11 @@ public final class Copy implements LocalCopy {
         }
 
         @Override
+        public boolean suspects(int neighbour) {
+            return context.frames().suspects(neighbour);
+        }
+
+        @Override
         public void send(long term, Turn.Frame frame) {
             context.frames().send(shard, term, frame);
         }

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Appender;
@@ -35,6 +36,9 @@ public final class EngineHost implements Leadership {
 
         /** Sends on a message that the engine has {@linkplain Engine#pass passed}. */
         void pass(long term, int toShard, byte[] message);
+
+        /** See {@link Host#suspects}. */
+        boolean suspects(int shard);
 
         /** The engine has thrown. It runs no more, so this copy must give up the lead. */
         void broke(EngineHost host);
@@ -76,6 +80,7 @@ public final class EngineHost implements Leadership {
         this.tally = tally;
         turns = new Turns(
                 engine, term, records, inbox, tally, frame -> surroundings.send(term, frame), this::recordEnded);
+        engine.attach(new Services());
         strand = loop.strand();
         alarm = loop.alarm(this::wake);
     }
@@ -265,7 +270,7 @@ public final class EngineHost implements Leadership {
 
     private void serve(boolean committed) {
         // A commit releases votes and decisions.
-        if (committed) {
+        if (committed || turns.isBehind()) {
             relayDue = true;
         }
         long now = nowNanos();
@@ -281,5 +286,24 @@ public final class EngineHost implements Leadership {
         long dueNanos = turns.dueNanos();
         wakeOnInput = dueNanos > turns.allowedNanos();
         alarm.set(relayDue ? Math.min(dueNanos, turns.relayAllowedNanos()) : dueNanos);
+    }
+
+    private final class Services implements Host {
+        private final Jobs jobs = new Jobs(() -> ended, work -> submit(0, _ -> work.run()));
+
+        @Override
+        public long nanos() {
+            return nowNanos();
+        }
+
+        @Override
+        public void runAside(long deployment, Job job) {
+            jobs.start(deployment, job);
+        }
+
+        @Override
+        public boolean suspects(int neighbour) {
+            return surroundings.suspects(neighbour);
+        }
     }
 }

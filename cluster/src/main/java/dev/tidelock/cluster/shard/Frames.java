@@ -41,6 +41,15 @@ final class Frames {
         }
     }
 
+    /** Whether the shard has no known leader, or the failure detector suspects that one's server. */
+    boolean suspects(int shard) {
+        String server = leaders.leader(shard);
+        return server == null
+                || (!server.equals(transport.serverId())
+                        && transport.suspectedFromNanos(server)
+                                <= transport.loop().nowNanos());
+    }
+
     /** Writes the message's header, and returns the server to send it to, if one is known. */
     private @Nullable String address(int fromShard, long term, int toShard, byte[] message) {
         ByteBuffer.wrap(message).putInt(toShard).putInt(fromShard).putLong(term);

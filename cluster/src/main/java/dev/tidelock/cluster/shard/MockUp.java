@@ -71,6 +71,11 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
         }
 
         @Override
+        public boolean suspects(int neighbour) {
+            return false;
+        }
+
+        @Override
         public void send(long term, Turn.Frame frame) {
             pass(term, frame.shard(), frame.bytes().toByteArray());
         }

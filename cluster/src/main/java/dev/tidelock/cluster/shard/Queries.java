@@ -103,12 +103,13 @@ public final class Queries {
                 of -> look(
                         of.part().shard(),
                         PATIENCE,
-                        (admin, done) -> done.complete(admin.why(
+                        (admin, done) -> admin.why(
                                 of.part().deployment(),
                                 of.place().region(),
                                 of.place().shard(),
                                 of.kind(),
-                                of.name()))));
+                                of.name(),
+                                done::complete)));
         calls.serve(SURVEY, withFills -> {
             List<CopyReport> reports = copies.reports();
             List<Integer> led = reports.stream()

@@ -76,6 +76,11 @@ final class Turns {
         return uncommittedBytes < MAX_UNCOMMITTED_BYTES;
     }
 
+    /** Whether the engine ran out of time. It goes on at once, or the gap between records would limit its rate. */
+    boolean isBehind() {
+        return engine.isBehind();
+    }
+
     /** No whole turn may be taken before this. */
     long allowedNanos() {
         return pacing.nextRecordNanos(uncommittedRecords);
@@ -83,7 +88,10 @@ final class Turns {
 
     /** No {@link #relay} may come before this. */
     long relayAllowedNanos() {
-        return hasRoom() ? pacing.nextFramesNanos() : Long.MAX_VALUE;
+        if (!hasRoom()) {
+            return Long.MAX_VALUE;
+        }
+        return isBehind() ? 0 : pacing.nextFramesNanos();
     }
 
     /** When a whole turn has something to do, if no input arrives. */
@@ -93,7 +101,8 @@ final class Turns {
 
     /** When {@link #take} or {@link #answer} is next due. */
     long dueNanos() {
-        return hasRoom() ? Math.min(gatheredAtNanos, Math.max(allowedNanos(), wantedNanos())) : gatheredAtNanos;
+        long turnNanos = isBehind() ? 0 : Math.max(allowedNanos(), wantedNanos());
+        return hasRoom() ? Math.min(gatheredAtNanos, turnNanos) : gatheredAtNanos;
     }
 
     void take(Appender group) {

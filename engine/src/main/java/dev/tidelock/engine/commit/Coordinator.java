@@ -29,6 +29,13 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Coordinator {
     private static final int STEPS_IN_FLIGHT = 16_384;
+
+    /** Work follows the holds, not the steps. With more, wide rounds would queue until they are given up as hopeless. */
+    private static final int HOLDS_IN_FLIGHT = 1 << 17;
+
+    /** A round is decided, and a share prepared, within one turn. */
+    private static final int HOLDS_IN_A_ROUND = 1 << 14;
+
     private static final long BYTES_IN_FLIGHT = 8L << 20;
     /** Every hop pays for every round, so rounds on long routes are spaced, by a small part of the time that they take. */
     private static final int LONG_ROUTE_HOPS = 8;
@@ -59,6 +66,7 @@ public final class Coordinator {
     private boolean pausing;
 
     private int stepsInFlight;
+    private int holdsInFlight;
     private long bytesInFlight;
 
     Coordinator(Region region, Topology topology, Relay relay) {
@@ -73,7 +81,10 @@ public final class Coordinator {
     }
 
     public boolean hasRoom() {
-        return !pausing && stepsInFlight < STEPS_IN_FLIGHT && bytesInFlight < BYTES_IN_FLIGHT;
+        return !pausing
+                && stepsInFlight < STEPS_IN_FLIGHT
+                && holdsInFlight < HOLDS_IN_FLIGHT
+                && bytesInFlight < BYTES_IN_FLIGHT;
     }
 
     /**
@@ -85,7 +96,10 @@ public final class Coordinator {
         if (round == null || !round.open) {
             round = openRounds.get(involved);
         }
-        if (round == null || !round.hasRoom(onCredit) || round.id.number() < latestHolder) {
+        if (round == null
+                || !round.hasRoom(onCredit)
+                || round.holds.size() >= HOLDS_IN_A_ROUND
+                || round.id.number() < latestHolder) {
             round = open();
             openRounds.put(involved, round);
         }
@@ -104,6 +118,7 @@ public final class Coordinator {
         bytesInFlight += round.bytes;
         round.steps++;
         stepsInFlight++;
+        holdsInFlight += holds.size();
     }
 
     /** @param earlyTerm the participant's term if it has not saved its share yet, and otherwise 0 */
@@ -218,6 +233,7 @@ public final class Coordinator {
         round.predecessors.clear();
         round.yetToVote.forEach(piece -> stopWaitingFor(round, piece));
         stepsInFlight -= round.steps;
+        holdsInFlight -= round.holds.size();
         bytesInFlight -= round.bytes;
         releaseRoom(round);
         int committedHolds = commitSteps(round);

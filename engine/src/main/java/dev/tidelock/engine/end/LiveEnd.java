@@ -67,6 +67,10 @@ public abstract class LiveEnd {
     private @Nullable Lane last;
     private @Nullable Value heldContent;
 
+    // A search asks for the choices in order, so it goes on from the last.
+    private @Nullable Lane chosen;
+    private int chosenPlace;
+
     protected LiveEnd(End definition, Region region, Piece piece, int index) {
         this.definition = definition;
         this.region = region;
@@ -101,11 +105,17 @@ public abstract class LiveEnd {
     }
 
     public @Nullable Lane choice(int choice) {
-        Lane lane = first;
-        for (int skipped = 0; skipped < choice && lane != null; skipped++) {
-            lane = lane.next;
+        if (choice == 0) {
+            return first;
         }
-        return lane;
+        if (chosen == null || choice < chosenPlace) {
+            chosen = first;
+            chosenPlace = 0;
+        }
+        for (; chosenPlace < choice && chosen != null; chosenPlace++) {
+            chosen = chosen.next;
+        }
+        return chosen;
     }
 
     public @Nullable Value content() {
@@ -214,6 +224,7 @@ public abstract class LiveEnd {
     }
 
     void list(Lane lane, long since) {
+        chosen = null;
         lane.since = since;
         lane.next = null;
         lane.previous = last;
@@ -234,6 +245,7 @@ public abstract class LiveEnd {
     }
 
     void unlist(Lane lane) {
+        chosen = null;
         if (lane.previous == null) {
             first = lane.next;
         } else {

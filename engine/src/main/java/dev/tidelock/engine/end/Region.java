@@ -34,7 +34,7 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
-        this.run = new Chore(context.firing::add, this::run);
+        this.run = new Chore(part.firing, this::run);
     }
 
     /** The end may be able to take part in a step that it could not before. */
@@ -51,11 +51,19 @@ public abstract class Region {
     /** Whether steps with other shards' ends are planned here. */
     public abstract boolean coordinatesOthers();
 
+    /** Whether a search for a step goes on outside the turns. */
+    protected abstract boolean isSearching();
+
     /** Decides and plans what it can. */
     protected abstract void run();
 
     public void schedule() {
         run.schedule();
+    }
+
+    /** Whether it has had no time yet to see if its waiting requests can be served. */
+    public boolean isBehind() {
+        return (run.isQueued() && context.firing.isBehind()) || isSearching();
     }
 
     /** One of this fragment's ends, by the number that the log has for it. */

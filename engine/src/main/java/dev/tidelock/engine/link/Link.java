@@ -3,16 +3,19 @@ package dev.tidelock.engine.link;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.proto.Messages;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
- * The conversation with one neighbouring shard. Within a session, messages arrive once and in order. A gap, a silence
- * or a new leader on either side ends the session, and both sides then say everything afresh. Only progress depends on
- * this; rounds are safe whatever happens to their messages.
+ * The conversation with one neighbouring shard. Within a session, messages arrive once and in order. A gap, the
+ * host's suspicion or a new leader on either side ends the session, and both sides then say everything afresh. Only
+ * progress depends on this; rounds are safe whatever happens to their messages.
  */
 final class Link {
     private static final int VERSION = 1;
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    /** The host can judge a peer only once that has been sent something to answer. A stall here sends no heartbeats. */
+    private static final int UNANSWERED_HEARTBEATS = 3;
+
+    final OfferWindow offers = new OfferWindow();
 
     private final Links links;
     private final int peer;
@@ -22,7 +25,8 @@ final class Link {
     private long sent;
     private long received;
     private boolean up;
-    private long heardNanos;
+    private int unansweredHeartbeats;
+    private long nextHeartbeatNanos;
 
     Link(Links links, int peer, long nowNanos) {
         this.links = links;
@@ -50,6 +54,9 @@ final class Link {
 
     void send(Messages.Message message, List<Integer> way, Urgency urgency) {
         if (up) {
+            if (message.hasOffer()) {
+                offers.sent(message.getSerializedSize());
+            }
             outbox.add(message, way, urgency);
         }
     }
@@ -64,7 +71,7 @@ final class Link {
             return false;
         }
         received++;
-        heardNanos = nowNanos;
+        heard(nowNanos);
         label.advance();
         onward.address(label);
         onward.outbox.sentParcel(nowNanos);
@@ -87,16 +94,26 @@ final class Link {
             return;
         }
         received++;
-        heardNanos = nowNanos;
+        heard(nowNanos);
         if (!up) {
             up = true;
             links.listener().linkUp(peer);
         }
-        frame.getMessagesList().forEach(message -> links.listener().receive(peer, message));
+        offers.confirmed(frame.getOfferBytesRead());
+        for (Messages.Message message : frame.getMessagesList()) {
+            if (message.hasOffer() && offers.read(message.getSerializedSize())) {
+                outbox.hurry();
+            }
+            links.listener().receive(peer, message);
+        }
     }
 
     void checkSilence(long nowNanos) {
-        if (up && nowNanos - heardNanos > SILENCE_NANOS) {
+        if (up && nowNanos >= nextHeartbeatNanos) {
+            nextHeartbeatNanos = nowNanos + Outbox.HEARTBEAT_NANOS;
+            unansweredHeartbeats++;
+        }
+        if (up && unansweredHeartbeats >= UNANSWERED_HEARTBEATS && links.suspects(peer)) {
             breakSession(nowNanos);
         }
     }
@@ -105,9 +122,15 @@ final class Link {
         outbox.flush(nowNanos, (messages, way) -> sender.send(peer, encode(messages, way)));
     }
 
+    private void heard(long nowNanos) {
+        unansweredHeartbeats = 0;
+        nextHeartbeatNanos = nowNanos + Outbox.HEARTBEAT_NANOS;
+    }
+
     private ByteString encode(List<Messages.Message> messages, List<Integer> way) {
         if (way.isEmpty()) {
             return head(links.shard(), own, theirs, ++sent)
+                    .setOfferBytesRead(offers.tell())
                     .addAllMessages(messages)
                     .build()
                     .toByteString();
@@ -131,6 +154,7 @@ final class Link {
         sent = 0;
         received = 0;
         outbox.clear(nowNanos);
+        offers.endSession();
         if (up) {
             up = false;
             links.listener().linkDown(peer);

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** A shard's links to its neighbours: one for each, shared by all regions and buffers. */
 public final class Links {
@@ -35,11 +36,13 @@ public final class Links {
     private final int shard;
     private final long term;
     private final Listener listener;
+    private final IntPredicate suspected;
     private final Map<Integer, Link> links = new LinkedHashMap<>();
     private final Deque<ByteString> inbox = new ArrayDeque<>();
     private long epochs;
 
-    public Links(int shard, long term, Listener listener) {
+    public Links(int shard, long term, Listener listener, IntPredicate suspected) {
+        this.suspected = suspected;
         this.shard = shard;
         this.term = term;
         this.listener = listener;
@@ -79,6 +82,12 @@ public final class Links {
         return from != null && onward != null && from.pass(label, onward, nowNanos) ? nextHop : NOT_PASSED;
     }
 
+    /** Whether more items may be offered to the peer. If not, the sender is run when they may. */
+    public boolean hasRoomForOffer(int peer, Runnable sender) {
+        Link link = links.get(peer);
+        return link == null || link.offers.hasRoomFor(sender);
+    }
+
     public boolean isUp(int peer) {
         Link link = links.get(peer);
         return link != null && link.isUp();
@@ -115,6 +124,10 @@ public final class Links {
 
     int shard() {
         return shard;
+    }
+
+    boolean suspects(int peer) {
+        return suspected.test(peer);
     }
 
     Listener listener() {

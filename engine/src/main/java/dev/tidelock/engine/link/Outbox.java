@@ -16,7 +16,7 @@ final class Outbox {
     /** A parcel is one more frame, which it must make up for at the relays. */
     private static final int PARCEL_HOPS = 3;
 
-    private static final long HEARTBEAT_NANOS = Urgency.EVENTUALLY.waitNanos;
+    static final long HEARTBEAT_NANOS = Urgency.EVENTUALLY.waitNanos;
 
     private final List<Messages.Message> all = new ArrayList<>();
     private final List<Messages.Message> near = new ArrayList<>();
@@ -49,6 +49,11 @@ final class Outbox {
             far.add(message);
             farUrgency = farUrgency.atLeast(urgency);
         }
+    }
+
+    /** Has a frame go now, even if it is empty. */
+    void hurry() {
+        nearUrgency = Urgency.NOW;
     }
 
     /** A parcel has left, which does for a heartbeat. */

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.automaton.Obstacle;
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
@@ -96,6 +97,7 @@ final class Claims {
     /** An end that has waited since then, and lacks only ends that lower fragments keep using. */
     private @Nullable LiveEnd starvedSince(long ticket) {
         View view = negotiation.view();
+        Patience patience = new Allowance(context).renew(view);
         int examined = 0;
         for (int seen = 0; seen < view.size() && examined < ENDS_EXAMINED_AT_A_TIME; seen++) {
             nextExamined = (nextExamined + 1) % view.size();
@@ -104,13 +106,21 @@ final class Claims {
                     && hasWaitedSince(end, ticket)
                     && !(isPausing() && hasWaitedSince(end, futileTicket))) {
                 examined++;
-                if (view.automaton.explain(nextExamined).stream()
-                        .anyMatch(obstacle -> isBusy(view, obstacle, ticket))) {
+                if (lacksBusyEnd(view, nextExamined, ticket, patience)) {
                     return end;
                 }
             }
         }
         return null;
+    }
+
+    /** If there is no time to find out, a claim is tried. */
+    private static boolean lacksBusyEnd(View view, int end, long ticket, Patience patience) {
+        try {
+            return view.automaton.explain(end, patience).stream().anyMatch(obstacle -> isBusy(view, obstacle, ticket));
+        } catch (Patience.RanOut _) {
+            return true;
+        }
     }
 
     private static boolean hasWaitedSince(LiveEnd end, long ticket) {

@@ -8,6 +8,7 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.port.SavingPorts;
 import dev.tidelock.engine.proto.Messages;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,9 @@ public final class Negotiation {
         this.planner = new Planner(region, commit.coordinator);
     }
 
-    public View view() {
+    View view() {
         if (view == null) {
-            view = new View(region.part.self, subtree.pieces());
+            view = new View(region, subtree.pieces());
         }
         return view;
     }
@@ -54,7 +55,7 @@ public final class Negotiation {
 
     public void wake(LiveEnd end) {
         if (view != null && end.viewIndex >= 0) {
-            view.automaton.wake(end.viewIndex);
+            view.wake(end.viewIndex);
         }
         region.schedule();
     }
@@ -63,6 +64,15 @@ public final class Negotiation {
         if (region.part.isRunning() && !claims.isYielding() && planner.plan(view())) {
             region.schedule();
         }
+    }
+
+    public boolean isSearching() {
+        return view != null && view.finder.isSearching();
+    }
+
+    /** See {@link Inquiry}. */
+    public void explain(LiveEnd end, Consumer<List<Inquiry.Finding>> answer) {
+        Inquiry.start(region, view(), end, answer);
     }
 
     public void report(LiveEnd end) {

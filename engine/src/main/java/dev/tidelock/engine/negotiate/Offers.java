@@ -12,9 +12,13 @@ import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Tells the parent what the subtree can do: each fragment's sketch once, and after that what changes at its ends.
@@ -25,15 +29,22 @@ final class Offers {
     private static final int AMPLE_ROOM = 32;
     private static final long BYTES_PER_LANE = 4L << 20;
 
-    /** Further items go in further offers, since a link hears nothing while one message is on its way. */
-    private static final long BYTES_PER_OFFER = 2L << 20;
+    /** The rest goes in further offers, so that a frame is never much larger than its largest item or sketch. */
+    private static final long BYTES_PER_OFFER = 1L << 20;
+
+    private static final int BYTES_PER_ENTRY = 24;
 
     private final Negotiation negotiation;
     private final Region region;
     private final Chore send;
-    private final List<LiveEnd> unreported = new ArrayList<>(0);
+    private final Deque<LiveEnd> unreported = new ArrayDeque<>(0);
     private final List<Integer> withdrawn = new ArrayList<>(0);
-    private final List<Lane> cutShort = new ArrayList<>(0);
+
+    /** Lanes with items for which the offer or the link had no room. */
+    private final Set<Lane> cutShort = new LinkedHashSet<>(0);
+
+    private final Runnable goOn = this::goOn;
+    private boolean linkHasRoom;
     private long offerBytes;
     private boolean complete;
 
@@ -49,6 +60,7 @@ final class Offers {
     /** There is a new parent, or none. */
     void restart() {
         complete = true;
+        cutShort.clear();
         negotiation.subtree.pieces().forEach(piece -> piece.offered = false);
         send.schedule();
     }
@@ -93,14 +105,18 @@ final class Offers {
         Messages.Offer.Builder offer =
                 Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
         urgency = complete || !withdrawn.isEmpty() ? Urgency.NOW : Urgency.EVENTUALLY;
+        offerBytes = 0;
+        linkHasRoom = region.context.links.hasRoomForOffer(region.part.whereabouts.shardOf(parent), goOn);
         for (Piece piece : negotiation.subtree.pieces()) {
-            if (!piece.offered && parent != Tree.NO_PARENT) {
+            if (!piece.offered && parent != Tree.NO_PARENT && hasRoom()) {
                 offer.addSketches(
                         Messages.Sketch.newBuilder().addAllRoute(piece.route).setFragment(piece.sketch()));
+                offerBytes += piece.sketch().size();
                 reportWhole(piece);
             }
         }
-        for (LiveEnd end : unreported) {
+        while (!unreported.isEmpty() && hasRoom()) {
+            LiveEnd end = unreported.remove();
             if (end.piece.offered) {
                 offer.addEnds(describe(end));
             }
@@ -108,15 +124,30 @@ final class Offers {
             end.unreportedLanes.clear();
             end.unreported = false;
         }
-        unreported.clear();
-        offerBytes = 0;
-        cutShort.forEach(this::report);
-        cutShort.clear();
         withdrawn.clear();
         complete = false;
         if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
             negotiation.tree.tell();
             region.sendAlong(List.of(parent), Messages.Message.newBuilder().setOffer(offer), urgency);
+        }
+        if (linkHasRoom) {
+            goOn();
+        }
+    }
+
+    /** If the offer is full, another follows it. */
+    private boolean hasRoom() {
+        if (offerBytes >= BYTES_PER_OFFER) {
+            send.schedule();
+        }
+        return offerBytes < BYTES_PER_OFFER;
+    }
+
+    private void goOn() {
+        if (!cutShort.isEmpty()) {
+            // A mirror's lane that has nothing left may have been replaced by another with its id.
+            cutShort.stream().filter(lane -> lane.limit() > lane.position()).forEach(this::report);
+            cutShort.clear();
         }
     }
 
@@ -168,10 +199,12 @@ final class Offers {
             Value content = end.settledContent();
             if (content != null) {
                 offer.setContent(Wire.item(content));
+                offerBytes += content.size();
             }
         }
         end.unreportedLanes.sort(Comparator.comparingLong(lane -> lane.since));
         end.unreportedLanes.forEach(lane -> offer.addLanes(describe(lane)));
+        offerBytes += BYTES_PER_ENTRY * (1L + end.unreportedLanes.size());
         return offer;
     }
 
@@ -198,12 +231,12 @@ final class Offers {
         long next = Math.clamp(lane.offered, position, limit);
         while (next < Math.min(limit, position + ITEMS_PER_LANE)
                 && Windows.admits(next - position, lane.item(next), BYTES_PER_LANE)) {
-            if (offerBytes >= BYTES_PER_OFFER) {
+            if (offerBytes >= BYTES_PER_OFFER || !linkHasRoom) {
                 cutShort.add(lane);
                 break;
             }
             Value item = lane.item(next++);
-            offerBytes += item.size();
+            offerBytes += BYTES_PER_ENTRY + item.size();
             offer.addItems(Wire.item(item));
         }
         if (offer.getItemsCount() > 0) {

@@ -28,7 +28,7 @@ final class Planner {
     private final Region region;
     private final Context context;
     private final Coordinator coordinator;
-    private final Step step = new Step();
+
     private final List<Hold> holds = new ArrayList<>();
 
     Planner(Region region, Coordinator coordinator) {
@@ -39,8 +39,9 @@ final class Planner {
 
     /** Returns whether it stopped with steps perhaps left. */
     boolean plan(View view) {
+        Step step = view.finder.step;
         for (int planned = 0; planned < STEPS_AT_A_TIME; planned++) {
-            if (!coordinator.hasRoom() || region.isResting() || !view.automaton.next(step)) {
+            if (!coordinator.hasRoom() || region.isResting() || !view.finder.next()) {
                 return false;
             }
             boolean crossesCut = false;
@@ -64,7 +65,7 @@ final class Planner {
             } else {
                 fire(view);
             }
-            if (context.journal.isFull()) {
+            if (context.firing.isSliceOver()) {
                 break;
             }
         }
@@ -72,6 +73,7 @@ final class Planner {
     }
 
     private void fire(View view) {
+        Step step = view.finder.step;
         long stepId = context.journal.newStepId(false);
         // All holds are made before any is applied, since a step is judged on the state before it.
         for (int use = 0; use < step.uses(); use++) {
@@ -87,6 +89,7 @@ final class Planner {
     }
 
     private void join(View view, Round round, boolean crossesCut) {
+        Step step = view.finder.step;
         long stepId = context.journal.newStepId(crossesCut);
         for (int use = 0; use < step.uses(); use++) {
             holds.add(hold(view, use, round.steps, stepId, true));
@@ -99,6 +102,7 @@ final class Planner {
     }
 
     private Hold hold(View view, int use, int place, long stepId, boolean inRound) {
+        Step step = view.finder.step;
         LiveEnd end = view.end(step.end(use));
         Value value = step.value(use);
         if (end.kind().sink() && end instanceof OwnEnd own) {
@@ -106,11 +110,12 @@ final class Planner {
                     ? Hold.of(end, Hold.Role.ROOM, place, stepId, value)
                     : own.sink(place, stepId, value);
         }
-        Lane lane = end.choice(end.kind().source() ? step.choice(use) : 0);
+        Lane lane = end.kind().source() ? view.finder.lane(use) : end.first();
         return Hold.use(end, lane, place, stepId, value, step.refusal());
     }
 
     private Round chooseRound(View view) {
+        Step step = view.finder.step;
         Set<Piece> involved = new HashSet<>();
         long latestHolder = 0;
         boolean onCredit = false;
@@ -124,7 +129,8 @@ final class Planner {
     }
 
     /** The step's uses, and then its reasons. */
-    private LiveEnd end(View view, int index) {
+    private static LiveEnd end(View view, int index) {
+        Step step = view.finder.step;
         return view.end(index < step.uses() ? step.end(index) : step.reason(index - step.uses()));
     }
 }

@@ -1,40 +1,71 @@
 package dev.tidelock.engine.negotiate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.automaton.Automaton;
 import dev.tidelock.automaton.Ends;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Value;
+import java.util.BitSet;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** A region's automaton over the fragments that one leader sees, with their ends as that leader may use them. */
-public final class View implements Ends {
-    public final Automaton automaton;
+final class View implements Ends {
+    final Automaton automaton;
+    final Finder finder;
+
     private final Chain self;
     private final LiveEnd[] ends;
 
-    View(Chain self, Collection<Piece> pieces) {
-        this.self = self;
+    /** Null unless another thread has the automaton. */
+    private @Nullable BitSet heldWakes;
+
+    View(Region region, Collection<Piece> pieces) {
+        this.self = region.part.self;
         this.ends = pieces.stream().flatMap(piece -> piece.ends.stream()).toArray(LiveEnd[]::new);
         for (int index = 0; index < ends.length; index++) {
             ends[index].viewIndex = index;
         }
         this.automaton =
                 Automaton.of(pieces.stream().map(piece -> piece.fragment).toList(), this);
+        this.finder = new Finder(region, this);
     }
 
     int size() {
         return ends.length;
     }
 
-    public LiveEnd end(int index) {
+    LiveEnd end(int index) {
         return ends[index];
     }
 
+    void wake(int end) {
+        if (heldWakes == null) {
+            automaton.wake(end);
+        } else {
+            heldWakes.set(end);
+        }
+    }
+
+    void holdWakes() {
+        heldWakes = new BitSet();
+    }
+
+    /** Returns whether there were any. */
+    boolean releaseWakes() {
+        BitSet held = requireNonNull(heldWakes);
+        heldWakes = null;
+        held.stream().forEach(automaton::wake);
+        return !held.isEmpty();
+    }
+
     void discard() {
+        finder.cancel();
         for (LiveEnd end : ends) {
             end.viewIndex = -1;
         }

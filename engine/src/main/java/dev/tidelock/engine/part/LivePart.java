@@ -10,6 +10,7 @@ import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Firing;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -30,6 +31,7 @@ public final class LivePart {
     /** Each move raises the term, so the other parts take it for a failover. */
     public final Chain self;
 
+    public final Firing.Queue firing;
     public final Budget budget;
     public final Budget.Account account;
     public final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
@@ -48,6 +50,7 @@ public final class LivePart {
 
     public LivePart(Context context, Budget budget, PartStore store) {
         this.context = context;
+        this.firing = context.firing.new Queue();
         this.budget = budget;
         this.store = store;
         this.whereabouts = new Whereabouts(store);

@@ -26,6 +26,8 @@ final class Request {
     /** Its timeout has passed, so it is refused as soon as it is first in its lane and not held. */
     boolean expired;
 
+    long expiredNanos;
+
     /** In the order in which they asked. */
     private List<PortSession> sessions = List.of();
 

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
@@ -11,12 +12,17 @@ final class Timeouts {
     /** How long past its timeout an operation that is held, or behind another, may wait for a definite answer. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** How much of that it may wait for its region to get the time to look at it. */
+    private static final long LOOK_NANOS = GRACE_NANOS / 3;
+
     private final ClientLane lane;
     private final Context context;
+    private final Chore retry;
 
     Timeouts(ClientLane lane, Context context) {
         this.lane = lane;
         this.context = context;
+        this.retry = new Chore(work -> context.timers.after(LOOK_NANOS / 10, work), () -> lane.sweep.schedule());
     }
 
     void start(PortSession session, Request request, long timeoutNanos) {
@@ -27,6 +33,7 @@ final class Timeouts {
         if (request.seq >= lane.waiting.gap() && request.seq >= lane.cursor) {
             giveUp(session, request, "an earlier seq has not arrived");
         } else if (request.sessions().contains(session)) {
+            request.expiredNanos = request.expired ? request.expiredNanos : context.nowNanos;
             request.expired = true;
             lane.sweep.schedule();
             Timers.Timer grace = context.timers.after(
@@ -48,8 +55,13 @@ final class Timeouts {
 
     /** Refuses the expired requests at the head of the lane, unless a round holds them. */
     void refuseExpired() {
+        boolean behind = lane.port.region.isBehind();
         while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = lane.waiting.own(lane.position());
+            if (behind && context.nowNanos < first.expiredNanos + LOOK_NANOS) {
+                retry.schedule();
+                return;
+            }
             Effect.Use refusal =
                     new Effect.Use(lane.port.store.index(), lane.id, 0, first.fingerprint, null, "timeout");
             lane.part.write(refusal);

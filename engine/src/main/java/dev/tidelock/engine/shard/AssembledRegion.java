@@ -65,6 +65,11 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
+    protected boolean isSearching() {
+        return negotiation.isSearching();
+    }
+
+    @Override
     protected void run() {
         commit.coordinator.decideReadyRounds();
         negotiation.plan();

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.automaton.Obstacle;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
@@ -7,13 +9,14 @@ import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
-import dev.tidelock.engine.negotiate.View;
+import dev.tidelock.engine.negotiate.Inquiry;
 import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Describes a live part to operators. It changes nothing. */
 final class Inspection {
@@ -32,26 +35,33 @@ final class Inspection {
                 part.ends().stream().map(Inspection::report).toList());
     }
 
-    static Explanation why(AssembledRegion region, int shard, End.Kind kind, String name) {
+    static void why(AssembledRegion region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
         int askShard = region.path().size() == 1 ? NO_SHARD : region.path().getFirst();
         Piece piece = region.piece(shard);
         if (piece == null) {
-            return new Explanation(askShard, List.of(new Explanation.Cause(Explanation.Kind.UNREACHABLE, shard, "")));
+            answer.accept(
+                    new Explanation(askShard, List.of(new Explanation.Cause(Explanation.Kind.UNREACHABLE, shard, ""))));
+            return;
         }
-        View view = region.negotiation.view();
+        LiveEnd end = piece.ends.stream()
+                .filter(any -> any.kind() == kind && any.definition.name().equals(name))
+                .findFirst()
+                .orElse(null);
         List<Explanation.Cause> causes = new ArrayList<>();
-        for (LiveEnd end : piece.ends) {
-            if (end.kind() == kind && end.definition.name().equals(name)) {
-                if (isObstructed(end)) {
-                    causes.add(cause(end));
-                }
-                if (end instanceof BufferEnd own && own.isCutOff()) {
-                    causes.add(new Explanation.Cause(Explanation.Kind.HALF_CUT_OFF, shard, name));
-                }
-                view.automaton.explain(end.viewIndex).forEach(obstacle -> causes.add(cause(view, shard, obstacle)));
-            }
+        if (end == null) {
+            answer.accept(new Explanation(askShard, causes));
+            return;
         }
-        return new Explanation(askShard, causes);
+        if (isObstructed(end)) {
+            causes.add(cause(end));
+        }
+        if (end instanceof BufferEnd own && own.isCutOff()) {
+            causes.add(new Explanation.Cause(Explanation.Kind.HALF_CUT_OFF, shard, name));
+        }
+        region.negotiation.explain(end, findings -> {
+            findings.forEach(finding -> causes.add(cause(shard, finding)));
+            answer.accept(new Explanation(askShard, causes));
+        });
     }
 
     private static PartReport.EndReport report(OwnEnd end) {
@@ -85,9 +95,10 @@ final class Inspection {
                 clients);
     }
 
-    private static Explanation.Cause cause(View view, int shard, Obstacle obstacle) {
+    private static Explanation.Cause cause(int shard, Inquiry.Finding finding) {
+        Obstacle obstacle = finding.obstacle();
         return switch (obstacle.kind()) {
-            case END -> cause(view.end(obstacle.end()));
+            case END -> cause(requireNonNull(finding.end()));
             case UNSEEN -> new Explanation.Cause(Explanation.Kind.UNREACHABLE, obstacle.shard(), "");
             case STRUCTURE -> new Explanation.Cause(Explanation.Kind.STRUCTURE, shard, obstacle.detail());
         };

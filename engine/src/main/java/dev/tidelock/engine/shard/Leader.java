@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The engine: it takes a turn through the stages that {@link Context} lists. */
 final class Leader implements Engine {
-    private static final int REGION_RUNS = 16_384;
+
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Parts parts;
@@ -41,6 +42,11 @@ final class Leader implements Engine {
             session.open(end, client, resume);
         }
         return session;
+    }
+
+    @Override
+    public void attach(Host host) {
+        context.host = host;
     }
 
     @Override
@@ -88,6 +94,11 @@ final class Leader implements Engine {
     }
 
     @Override
+    public boolean isBehind() {
+        return context.firing.isBehind() && !context.journal.isFull();
+    }
+
+    @Override
     public Admin admin() {
         return parts;
     }
@@ -95,12 +106,7 @@ final class Leader implements Engine {
     private void work(long nowNanos) {
         listen(nowNanos);
         context.timers.runDue(nowNanos);
-        for (int runs = 0; runs < REGION_RUNS && !context.firing.isEmpty(); runs++) {
-            context.firing.remove().run();
-            if (context.journal.isFull()) {
-                break;
-            }
-        }
+        context.firing.run();
         drain(context.sweeping);
     }
 

@@ -236,17 +236,22 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public Explanation why(long deployment, int region, int shard, End.Kind kind, String name) {
+    public void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
         AssembledPart part = parts.get(deployment);
         if (part == null || !part.live.isRunning()) {
-            return new Explanation(
+            answer.accept(new Explanation(
                     -1,
                     List.of(new Explanation.Cause(
-                            Explanation.Kind.STRUCTURE, context.shard(), "the connector is being changed")));
+                            Explanation.Kind.STRUCTURE, context.shard(), "the connector is being changed"))));
+        } else {
+            Whereabouts whereabouts = part.live.whereabouts;
+            Inspection.why(
+                    part.region(region),
+                    whereabouts.originAt(shard),
+                    kind,
+                    name,
+                    found -> answer.accept(found.withShards(whereabouts::shardOf)));
         }
-        Whereabouts whereabouts = part.live.whereabouts;
-        return Inspection.why(part.region(region), whereabouts.originAt(shard), kind, name)
-                .withShards(whereabouts::shardOf);
     }
 
     @Override

@@ -20,6 +20,10 @@ public final class Chore implements Runnable {
         }
     }
 
+    public boolean isQueued() {
+        return queued;
+    }
+
     @Override
     public void run() {
         queued = false;

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.turn;
 
+import dev.tidelock.engine.Host;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.store.Store;
@@ -22,8 +23,7 @@ public final class Context {
     public final Links links;
     public final Timers timers = new Timers();
 
-    /** Regions that may be able to fire. */
-    public final Deque<Runnable> firing = new ArrayDeque<>();
+    public final Firing firing;
 
     /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */
     public final Deque<Runnable> sweeping = new ArrayDeque<>();
@@ -52,12 +52,14 @@ public final class Context {
     private long tickets;
     private long rounds;
     public long nowNanos;
+    public Host host = Host.NONE;
 
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.shard = store.shard();
         this.term = term;
         this.journal = new Journal(store);
-        this.links = new Links(store.shard(), term, listener);
+        this.links = new Links(store.shard(), term, listener, peer -> host.suspects(peer));
+        this.firing = new Firing(() -> host, journal);
 
         this.nowNanos = nowNanos;
         this.ticketOriginNanos = nowNanos - Long.MAX_VALUE / 2;
@@ -129,11 +131,8 @@ public final class Context {
     }
 
     public boolean hasWork() {
-        return !(firing.isEmpty()
-                && sweeping.isEmpty()
-                && reporting.isEmpty()
-                && closing.isEmpty()
-                && !timers.hasUnstarted());
+        return firing.hasWork()
+                || !(sweeping.isEmpty() && reporting.isEmpty() && closing.isEmpty() && !timers.hasUnstarted());
     }
 
     public void count(Counter counter) {

@@ -27,7 +27,7 @@ class ParcelsTest {
 
         Shard(int id) {
             this.id = id;
-            links = new Links(id, 1, this);
+            links = new Links(id, 1, this, _ -> false);
             links.keep(id == 0 ? Set.of(1) : id == 4 ? Set.of(3) : Set.of(id - 1, id + 1), 0);
         }
 

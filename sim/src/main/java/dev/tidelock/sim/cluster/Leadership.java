@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Host;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.link.Links;
@@ -29,6 +30,7 @@ final class Leadership {
     private final SplittableRandom random;
     private final Engine engine;
     private final Pipe commits;
+    private final Machine machine;
     private final Deque<Turn> uncommitted = new ArrayDeque<>();
     private final Deque<Runnable> inbox = new ArrayDeque<>();
     private final List<Runnable> onEnd = new ArrayList<>();
@@ -46,6 +48,11 @@ final class Leadership {
         this.random = random;
         this.engine = engine;
         this.commits = new Pipe(clock, random, (1 + random.nextLong(12)) * Clock.MILLISECOND);
+        // One machine in four is so slow that turns run out of time, and one in eight makes every search aside.
+        long turnNanos = random.nextInt(8) == 0 ? 0 : Host.NONE.turnNanos();
+        long slowestNanos = random.nextInt(4) == 0 ? 3 * Clock.MILLISECOND : 1000;
+        this.machine = new Machine(clock::nanos, () -> random.nextLong(slowestNanos), turnNanos, this::runAside);
+        engine.attach(machine);
         wakeAt(clock.nanos());
     }
 
@@ -83,7 +90,8 @@ final class Leadership {
         wakeAt(clock.nanos() + (random.nextBoolean() ? 0 : random.nextLong(Clock.MILLISECOND)));
     }
 
-    void receive(ByteString frame) {
+    void receive(int from, ByteString frame) {
+        machine.heard(from);
         pass(() -> Moments.ofFrame(shard.id, frame, false));
         // A host whose engine is busy does not try to pass a frame.
         boolean free = !ended && clock.nanos() >= pausedUntilNanos && random.nextInt(FRAMES_FOR_EACH_BUSY_ONE) > 0;
@@ -121,6 +129,13 @@ final class Leadership {
         } else {
             clock.after(lingerNanos, this::end);
         }
+    }
+
+    private void runAside(Host.Job job) {
+        clock.after(random.nextLong(5 * Clock.MILLISECOND), () -> {
+            job.run(() -> ended);
+            input(_ -> job.finish());
+        });
     }
 
     private void end() {

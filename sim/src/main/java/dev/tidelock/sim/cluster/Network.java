@@ -50,7 +50,7 @@ final class Network {
             if (!cut.contains(way)) {
                 Optional.ofNullable(shards.get(way.to()))
                         .flatMap(Shard::someLeader)
-                        .ifPresent(leader -> leader.receive(frame.bytes()));
+                        .ifPresent(leader -> leader.receive(from, frame.bytes()));
             }
         };
         if (random.nextDouble() < mishapChance) {

@@ -33,6 +33,7 @@ final class Lockstep {
     private long loggedBytes;
     private int largestRecordBytes;
     private int largestFrameBytes;
+    private long largestBurstBytes;
 
     /** One engine. */
     final class Host {
@@ -45,14 +46,34 @@ final class Lockstep {
         /** Its frames are kept back. */
         boolean delayed;
 
+        /** How far the processor's clock moves each time that it is read. */
+        long nanosPerReading;
+
+        /** Its jobs run only when a test says so. */
+        boolean jobsHeld;
+
+        private final Deque<dev.tidelock.engine.Host.Job> jobs = new ArrayDeque<>();
+
+        private final Machine machine = new Machine(
+                () -> millis * Clock.MILLISECOND, () -> nanosPerReading, Machine.NONE.turnNanos(), jobs::add);
+        private final int shard;
         private final ShardState log;
         private final Deque<Turn.Frame> outbox = new ArrayDeque<>();
         private final Deque<Turn> uncommitted = new ArrayDeque<>();
         private boolean deposed;
 
-        private Host(ShardState log) {
-            this.log = log;
+        private Host(int shard) {
+            this.shard = shard;
+            this.log = requireNonNull(logs.get(shard));
             this.engine = log.lead(++terms, millis * Clock.MILLISECOND);
+            engine.attach(machine);
+        }
+
+        void runJobs() {
+            while (!jobs.isEmpty()) {
+                jobs.peek().run(() -> false);
+                jobs.remove().finish();
+            }
         }
 
         private void takeTurn() {
@@ -64,17 +85,26 @@ final class Lockstep {
                 log.apply(record);
                 saved.onCommit();
             }
+            if (!jobsHeld) {
+                runJobs();
+            }
             Turn turn = engine.turn(millis * Clock.MILLISECOND);
             if (turn.record() != null) {
                 uncommitted.add(turn);
             }
             outbox.addAll(turn.frames());
+            largestBurstBytes = Math.max(
+                    largestBurstBytes,
+                    turn.frames().stream()
+                            .mapToLong(frame -> frame.bytes().size())
+                            .sum());
         }
 
         private void send() {
             while (!delayed && !outbox.isEmpty()) {
                 Turn.Frame frame = outbox.remove();
                 largestFrameBytes = Math.max(largestFrameBytes, frame.bytes().size());
+                host(frame.shard()).machine.heard(shard);
                 host(frame.shard()).engine.receive(frame.bytes());
             }
         }
@@ -136,7 +166,7 @@ final class Lockstep {
 
     /** Starts a new term. The old leader stands still, and can never commit again. */
     void elect(int shard) {
-        Host old = hosts.put(shard, new Host(requireNonNull(logs.get(shard))));
+        Host old = hosts.put(shard, new Host(shard));
         if (old != null) {
             old.deposed = true;
         }
@@ -173,6 +203,11 @@ final class Lockstep {
 
     int largestFrameBytes() {
         return largestFrameBytes;
+    }
+
+    /** The most that one turn has sent. */
+    long largestBurstBytes() {
+        return largestBurstBytes;
     }
 
     /** Starts a new term on what a snapshot of the shard gives back, and returns the snapshot's size. */

@@ -1,0 +1,32 @@
+package dev.tidelock.automaton;
+
+/** Counts the work of one call, and consults its patience now and then. A unit is a wire coloured, or a value handled. */
+final class Effort {
+    private static final int UNITS_BETWEEN_QUESTIONS = 1024;
+    private static final long NANOS_PER_UNIT = 30;
+    private static final int BYTES_READ_PER_UNIT = 4;
+
+    private Patience patience = Patience.ENDLESS;
+    private long units;
+
+    void begin(Patience callers) {
+        patience = callers;
+        units = 0;
+    }
+
+    /** To be called before the work, where that cannot be stopped half-way. */
+    void spend(long moreUnits) {
+        units += moreUnits;
+        if (units >= UNITS_BETWEEN_QUESTIONS) {
+            long aheadNanos = units * NANOS_PER_UNIT;
+            units = 0;
+            if (patience.runsOut(aheadNanos)) {
+                throw new Patience.RanOut();
+            }
+        }
+    }
+
+    void read(int bytes) {
+        spend(bytes / BYTES_READ_PER_UNIT);
+    }
+}

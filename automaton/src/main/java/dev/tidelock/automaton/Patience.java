@@ -1,0 +1,19 @@
+package dev.tidelock.automaton;
+
+/** Decides how long one call of an {@link Automaton} may go on. Short calls never ask it. */
+@FunctionalInterface
+public interface Patience {
+    Patience ENDLESS = _ -> false;
+
+    /** @param aheadNanos a rough guess of how long the call may go on before it asks again */
+    boolean runsOut(long aheadNanos);
+
+    /** Ends a call whose patience has run out. It is an error because the CEL library absorbs exceptions. */
+    final class RanOut extends Error {
+        private static final long serialVersionUID = 1;
+
+        RanOut() {
+            super(null, null, false, false);
+        }
+    }
+}

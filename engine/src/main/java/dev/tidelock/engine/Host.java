@@ -1,0 +1,48 @@
+package dev.tidelock.engine;
+
+import java.util.function.BooleanSupplier;
+
+/** What an engine borrows from its host, having no clock, thread or failure detector of its own. */
+public interface Host {
+    /** Time stands still within a turn, jobs run at once, and no shard ever fails. */
+    Host NONE = new Host() {
+        @Override
+        public long nanos() {
+            return 0;
+        }
+
+        @Override
+        public void runAside(long deployment, Job job) {
+            job.run(() -> false);
+            job.finish();
+        }
+
+        @Override
+        public boolean suspects(int shard) {
+            return false;
+        }
+    };
+
+    /** Work that is too long for a turn. */
+    interface Job {
+        /** Any thread. It asks often whether it must stop, and the question may block to let other jobs run. */
+        void run(BooleanSupplier mustStop);
+
+        /** An input to the engine, once {@link #run} has returned. */
+        void finish();
+    }
+
+    /** A clock that goes on within a turn. It only shares out the processor. Jobs read it too. */
+    long nanos();
+
+    /** About how long a turn may fire, and a search may go on within it. With 0, every search is made aside. */
+    default long turnNanos() {
+        return 2_000_000;
+    }
+
+    /** Runs a job while turns go on. Deployments get equal shares, however many jobs they have. */
+    void runAside(long deployment, Job job);
+
+    /** Whether the shard, which is being sent frames and has not answered lately, seems to have no reachable leader. */
+    boolean suspects(int shard);
+}

@@ -1,0 +1,117 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.Step;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A view's ends at one instant, for a search on another thread. Like an offer it grows stale, so its steps are checked. */
+final class Snapshot implements Ends {
+    /** The first free item of a lane. */
+    private record Head(Lane lane, long index, Value item) {
+        @SuppressWarnings("ReferenceEquality")
+        boolean waits() {
+            return lane.isFree() && lane.cursor == index && lane.item(index) == item;
+        }
+    }
+
+    private record State(
+            boolean ready,
+            boolean certain,
+            boolean free,
+            long since,
+            List<Head> heads,
+            @Nullable Value cell) {}
+
+    private final View view;
+    private final List<State> states;
+
+    Snapshot(View view) {
+        this.view = view;
+        this.states = IntStream.range(0, view.size()).mapToObj(this::now).toList();
+    }
+
+    @Override
+    public boolean ready(int end) {
+        return states.get(end).ready();
+    }
+
+    @Override
+    public boolean certain(int end) {
+        return states.get(end).certain();
+    }
+
+    @Override
+    public long since(int end) {
+        return states.get(end).since();
+    }
+
+    @Override
+    public @Nullable Value item(int end, int choice) {
+        List<Head> heads = states.get(end).heads();
+        return choice < heads.size() ? heads.get(choice).item() : null;
+    }
+
+    @Override
+    public @Nullable Value cell(int end) {
+        return states.get(end).cell();
+    }
+
+    Lane lane(int source, int choice) {
+        return states.get(source).heads().get(choice).lane();
+    }
+
+    /** Whether all that the step uses or relies on is still as it was. */
+    boolean stillAllows(Step step) {
+        for (int use = 0; use < step.uses(); use++) {
+            int end = step.end(use);
+            State then = states.get(end);
+            boolean same = view.end(end).kind().source()
+                    ? then.heads().get(step.choice(use)).waits()
+                    : Objects.equals(then.cell(), content(end));
+            if (!same || !view.ready(end)) {
+                return false;
+            }
+        }
+        return IntStream.range(0, step.reasons()).map(step::reason).allMatch(this::isUnchanged);
+    }
+
+    /** Whether it had items, and none of them waits any more. */
+    boolean isDeserted() {
+        List<Head> heads =
+                states.stream().flatMap(state -> state.heads().stream()).toList();
+        return !heads.isEmpty() && heads.stream().noneMatch(Head::waits);
+    }
+
+    private boolean isUnchanged(int end) {
+        State then = states.get(end);
+        State now = now(end);
+        return then.ready() == now.ready()
+                && then.certain() == now.certain()
+                && then.free() == now.free()
+                && Objects.equals(then.cell(), now.cell())
+                && then.heads().size() == now.heads().size()
+                && then.heads().stream().allMatch(Head::waits);
+    }
+
+    private State now(int index) {
+        LiveEnd end = view.end(index);
+        List<Head> heads = new ArrayList<>(0);
+        while (end.kind().source() && end.choice(heads.size()) instanceof Lane lane) {
+            heads.add(new Head(lane, lane.cursor, lane.item(lane.cursor)));
+        }
+        return new State(
+                view.ready(index), view.certain(index), end.first() != null, view.since(index), heads, content(index));
+    }
+
+    private @Nullable Value content(int end) {
+        return view.end(end).kind() == End.Kind.CELL ? view.cell(end) : null;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tidelock.engine.turn;
+
+import dev.tidelock.engine.Host;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a turn's time between the parts that have regions to run. Each gets a slice, and one that uses it up waits
+ * behind those that did not. So a quiet connector is served in the next turn, however many others are busy.
+ */
+public final class Firing {
+    private static final int SLICES_IN_A_TURN = 4;
+
+    /** One part's regions that may be able to fire. */
+    public final class Queue implements Consumer<Runnable> {
+        private final Deque<Runnable> regions = new ArrayDeque<>(1);
+
+        @Override
+        public void accept(Runnable region) {
+            if (regions.isEmpty() && running != this) {
+                quiet.add(this);
+            }
+            regions.add(region);
+        }
+    }
+
+    private final Supplier<Host> host;
+    private final Journal journal;
+    private final Deque<Queue> quiet = new ArrayDeque<>();
+    private final Deque<Queue> busy = new ArrayDeque<>();
+    private @Nullable Queue running;
+    private long latestNanos;
+    private long sliceEndNanos;
+    private boolean behind;
+
+    Firing(Supplier<Host> host, Journal journal) {
+        this.host = host;
+        this.journal = journal;
+    }
+
+    public void run() {
+        if (hasWork()) {
+            latestNanos = host.get().nanos();
+            long endNanos = latestNanos + host.get().turnNanos();
+            while (!quiet.isEmpty() && latestNanos <= endNanos && !journal.isFull()) {
+                runSlice(quiet.remove());
+            }
+            // Busy parts have at least one slice, or quiet ones could starve them.
+            for (boolean first = true;
+                    hasWork() && (first || latestNanos < endNanos) && !journal.isFull();
+                    first = false) {
+                runSlice(busy.isEmpty() ? quiet.remove() : busy.remove());
+            }
+        }
+        behind = hasWork();
+    }
+
+    /** Whether the region that is running should stop, and schedule itself again. */
+    public boolean isSliceOver() {
+        latestNanos = host.get().nanos();
+        return latestNanos >= sliceEndNanos || journal.isFull();
+    }
+
+    /** Whether the last turn left regions that it had no time or room for. */
+    public boolean isBehind() {
+        return behind;
+    }
+
+    boolean hasWork() {
+        return !(quiet.isEmpty() && busy.isEmpty());
+    }
+
+    private void runSlice(Queue part) {
+        running = part;
+        sliceEndNanos = latestNanos + host.get().turnNanos() / SLICES_IN_A_TURN;
+        boolean over;
+        do {
+            part.regions.remove().run();
+            over = isSliceOver();
+        } while (!over && !part.regions.isEmpty());
+        running = null;
+        if (!part.regions.isEmpty()) {
+            busy.add(part);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+# Fair turns
+
+## The problem
+
+A turn was bounded in steps, not in time. At 080e06c, ten costly filters kept a plain queue on their shard waiting for 14 s, and a join
+with 1,200 waiting writers for over 43 s. A step with 1,001 parties, offered 1,000 times a second, completed nothing for seconds on end.
+And each link judged silence by a timer of its own, so a stall of 600 ms tore down every tree.
+
+## A long search
+
+| Option | Verdict |
+|---|---|
+| A time limit between steps | Needed, but not enough. One step can evaluate any number of expressions, each for up to a few hundred milliseconds. |
+| Suspend the search, and resume it next turn | Rejected on paper. The judge's searches are nested in the main one, an expression cannot be suspended, and each new request would void the work. |
+| Start again each turn, with the expressions' results kept | Rejected on paper. Replaying 200,000 dead ends takes longer than a turn. |
+| Search a snapshot on another thread, and check the step | Chosen. |
+
+The check is the one that a participant makes of a step found in stale offers: the uses and the reasons must be as they were. The engine
+still has no thread. It hands its host a job, which the simulator runs a few simulated milliseconds later. One simulated machine in eight
+makes every search so: 200 seeds made 9,187 such searches, and 45 were out of date.
+
+Time is read from a clock that the host passes in. Counting work was rejected on paper, since a unit costs a hundred times more in cold code.
+Work only decides when to read the clock, so a short search never does.
+
+A request whose timeout has passed waits up to 100 ms more if its region has had no time to look at it. Otherwise a put with a timeout
+of 0 could never complete at a costly connector.
+
+## The join
+
+It was slow for three reasons. The guard ran only on whole triples, so one writer met 160,000 of them. Each was a call of the CEL library.
+And finding a port's n-th client walked n links. Now a conjunct such as `a.id == b.id` is judged as soon as both inputs flow, without the
+library, and the input that it names is sought next. The limit of 200,000 dead ends also applied to a whole port, though the manual said
+one writer; it is now counted for each.
+
+Deriving `a.id == c.id` from the other two was rejected: it would change when an unreadable `b` is refused.
+
+## The wide step
+
+Rounds were bounded in steps and bytes: 16,384 steps in flight, which for this connector is 16 million holds. They are now bounded in
+holds too.
+
+| `spray` at 1,000 on 12 servers, one busy 32-core machine, one run each | Puts a second | Seconds with none | Unknown |
+|---|---|---|---|
+| 7d5ab8c | 288 | 11 of 20 | 16,951 |
+| With bounded holds and turns, at nine times the machine's load | 590 | 0 of 15 | 0 |
+
+## Links
+
+A link asks its host about a peer once three heartbeats have gone unanswered, and the host asks the servers' one failure detector. Heartbeats
+stay, since they open sessions, reveal a lost frame and give the detector something to wait for. They are counted as they are sent, so a
+stalled engine suspects nobody.
+
+Offers were split only at 2 MiB of items, and a new session sent all of them at once: 64 MiB for each connector, which is what the receiver's
+inbox holds before it drops frames. Sketches and cells now count too, and a link has a window of 8 MiB.

@@ -1,0 +1,51 @@
+package dev.tidelock.sim.cluster;
+
+import dev.tidelock.engine.Host;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** An engine's host. Its processor's clock moves when it is read, and it suspects a shard whose frames have stopped. */
+final class Machine implements Host {
+    private static final long PATIENCE_NANOS = 600 * Clock.MILLISECOND;
+
+    private final LongSupplier simulatedNanos;
+    private final LongSupplier nanosPerReading;
+    private final long turnNanos;
+    private final Consumer<Job> jobs;
+    private final Map<Integer, Long> heardNanos = new HashMap<>();
+    private long processorNanos;
+
+    Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
+        this.turnNanos = turnNanos;
+        this.simulatedNanos = simulatedNanos;
+        this.nanosPerReading = nanosPerReading;
+        this.jobs = jobs;
+    }
+
+    void heard(int shard) {
+        heardNanos.put(shard, simulatedNanos.getAsLong());
+    }
+
+    @Override
+    public long nanos() {
+        processorNanos += nanosPerReading.getAsLong();
+        return processorNanos;
+    }
+
+    @Override
+    public long turnNanos() {
+        return turnNanos;
+    }
+
+    @Override
+    public void runAside(long deployment, Job job) {
+        jobs.accept(job);
+    }
+
+    @Override
+    public boolean suspects(int shard) {
+        return simulatedNanos.getAsLong() - heardNanos.getOrDefault(shard, 0L) > PATIENCE_NANOS;
+    }
+}
