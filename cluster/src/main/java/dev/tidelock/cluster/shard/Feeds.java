@@ -30,6 +30,10 @@ final class Feeds {
         return () -> open.remove(feed);
     }
 
+    boolean anyOpen() {
+        return !open.isEmpty();
+    }
+
     /** To be called after each record, since the next may let the shard forget its outcomes. */
     void serve(ShardState state) {
         open.forEach(feed -> feed.serve(state));

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.automaton.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
@@ -47,7 +48,13 @@ final class ShardMachine implements StateMachine {
     private final Leading leading;
     private final Feeds feeds;
     private final Map<String, Long> fences = new HashMap<>();
+    private final Backlog backlog = new Backlog();
+
+    /** Without the backlog; see {@link #current}. */
     private ShardState state;
+
+    /** The next record has the effects of an order, which may add a part or free its memory, so it does not wait. */
+    private boolean ordered;
 
     /** The turns of this term whose records have yet to commit. */
     private Queue<Turn> ownTurns = new ConcurrentLinkedQueue<>();
@@ -86,7 +93,9 @@ final class ShardMachine implements StateMachine {
 
     /** Whether a part is missing, although no order since the catalog's version {@code stamp} can have removed it. */
     synchronized boolean hasLost(String connector, long deployment, long stamp) {
-        return !state.hasPart(deployment) && fences.getOrDefault(connector, 0L) <= stamp;
+        return !state.hasPart(deployment)
+                && !current().hasPart(deployment)
+                && fences.getOrDefault(connector, 0L) <= stamp;
     }
 
     @Override
@@ -98,17 +107,20 @@ final class ShardMachine implements StateMachine {
                 long stamp = record.getLong();
                 fences.put(StandardCharsets.UTF_8.decode(record).toString(), stamp);
                 used = true;
+                ordered = true;
             }
             default -> throw new IllegalStateException("a record of kind " + kind + " needs a later release");
         }
+        if (feeds.anyOpen()) {
+            feeds.serve(current());
+        }
         installs = state.installs();
-        feeds.serve(state);
     }
 
     @Override
     public synchronized Snapshot snapshot() {
         Map<String, Long> captured = Map.copyOf(fences);
-        ShardState.Snapshot snapshot = state.snapshot();
+        ShardState.Snapshot snapshot = current().snapshot();
         return output -> {
             DataOutputStream header = new DataOutputStream(output);
             header.writeInt(SNAPSHOT_FORMAT);
@@ -134,6 +146,7 @@ final class ShardMachine implements StateMachine {
             fences.put(header.readUTF(), header.readLong());
         }
         used = !fences.isEmpty();
+        backlog.clear();
         state = CommittedState.restore(snapshot);
         installs = state.installs();
     }
@@ -154,7 +167,7 @@ final class ShardMachine implements StateMachine {
         feeds.endAll();
         Queue<Turn> turns = new ConcurrentLinkedQueue<>();
         ownTurns = turns;
-        leading.began(term, state.lead(term, EngineHost.nowNanos()), fences, turn -> {
+        leading.began(term, current().lead(term, EngineHost.nowNanos()), fences, turn -> {
             byte[] record = engineRecord(turn);
             if (record.length > 0) {
                 turns.add(turn);
@@ -176,13 +189,26 @@ final class ShardMachine implements StateMachine {
         leading.ended();
     }
 
+    private ShardState current() {
+        backlog.applyAll();
+        return state;
+    }
+
     private void applyEngineRecord(ByteBuffer record) {
         Turn own = ownTurns.poll();
         if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {
-            state.applyOwn(own);
+            long frameBytes = own.frames().stream()
+                    .mapToLong(frame -> frame.bytes().size())
+                    .sum();
+            backlog.add(record.remaining() + frameBytes, () -> state.applyOwn(own));
         } else {
-            state.apply(UnsafeByteOperations.unsafeWrap(
-                    record.array(), record.arrayOffset() + record.position(), record.remaining()));
+            ByteString bytes = UnsafeByteOperations.unsafeWrap(
+                    record.array(), record.arrayOffset() + record.position(), record.remaining());
+            backlog.add(bytes.size(), () -> state.apply(bytes));
+        }
+        if (ordered) {
+            ordered = false;
+            backlog.applyAll();
         }
     }
 }

@@ -1,0 +1,123 @@
+package dev.tidelock.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.compiler.Planner;
+import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
+import dev.tidelock.treo.Treo;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Records may wait in a copy's backlog, and whoever reads the state must still find them all. */
+class ShardMachineTest {
+    private static final Caller DEAF = (Caller)
+            Proxy.newProxyInstance(Caller.class.getClassLoader(), new Class<?>[] {Caller.class}, (_, _, _) -> null);
+
+    private final Part part = Planner.plan(
+                    "queue",
+                    1,
+                    Treo.compileText("main", "import reo.fifo; main(in, out) { fifo<1000>(in, out) }", Map.of()),
+                    List.of(),
+                    ShardSlot.madeUp(List.of()))
+            .parts()
+            .getFirst();
+    private final Server leader = new Server();
+    private final Server follower = new Server();
+
+    ShardMachineTest() {
+        leader.machine.becameLeader(1);
+        commit(ShardMachine.fenceRecord("queue", 1));
+        leader.engine.admin().install(part, List.of(), () -> {});
+        commit(leader.turn());
+    }
+
+    @Test
+    void anOrderTakesEffectAtOnce() {
+        assertThat(follower.machine.installs()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 700})
+    void aNewLeaderHasEveryItem(int count) {
+        List<Value> put = put(count);
+        leader.machine.steppedDown();
+
+        assertThat(follower.itemsAsLeader()).isEqualTo(put);
+        assertThat(leader.itemsAsLeader()).isEqualTo(put);
+    }
+
+    @Test
+    void aSnapshotHasEveryItemAndReplacesWhatWaits() throws IOException {
+        List<Value> put = put(3);
+        var snapshot = new ByteArrayOutputStream();
+        leader.machine.snapshot().writeTo(snapshot);
+
+        follower.machine.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+
+        assertThat(follower.itemsAsLeader()).isEqualTo(put);
+    }
+
+    private List<Value> put(int count) {
+        List<Value> values = IntStream.range(0, count)
+                .mapToObj(number -> Value.json(Integer.toString(number)))
+                .toList();
+        Session writer = leader.engine.open("queue", "in", "writer", false, DEAF);
+        for (int index = 0; index < count; index++) {
+            writer.put(index + 1, values.get(index), Session.NO_TIMEOUT);
+            commit(leader.turn());
+        }
+        return values;
+    }
+
+    private void commit(byte[] record) {
+        leader.machine.apply(ByteBuffer.wrap(record));
+        follower.machine.apply(ByteBuffer.wrap(record.clone()));
+    }
+
+    private final class Server implements ShardMachine.Leading {
+        final ShardMachine machine = new ShardMachine(part.shard(), this, new Feeds(() -> 0));
+        Engine engine;
+        Function<Turn, byte[]> records;
+
+        byte[] turn() {
+            return records.apply(engine.turn(EngineHost.nowNanos()));
+        }
+
+        List<Value> itemsAsLeader() {
+            machine.becameLeader(2);
+            List<Value> items = new ArrayList<>();
+            engine.admin().items(1, part.buffers().getFirst().name(), Integer.MAX_VALUE, items::addAll);
+            engine.turn(EngineHost.nowNanos()).onCommit();
+            return items;
+        }
+
+        @Override
+        public void began(long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
+            this.engine = engine;
+            this.records = records;
+        }
+
+        @Override
+        public void ended() {}
+
+        @Override
+        public void mayEnd(List<String> others) {}
+    }
+}
