@@ -49,7 +49,7 @@ final class Election {
 
     /** Lets the members that are listed before this one campaign first. */
     void start(int rank) {
-        dueNanos = host.nowNanos() + 3 * rank * GIVING_WAY_NANOS;
+        dueNanos = host.nowNanos() + 3L * rank * GIVING_WAY_NANOS;
     }
 
     /** There is a leader, so the next election begins afresh. */
