@@ -1,9 +1,12 @@
 package dev.tidelock.replication.raft;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ final class Gate {
     private final Raft raft;
     private final Host host;
     private final Map<String, String> whySilent = new HashMap<>();
+    private final Set<String> callers = new TreeSet<>();
     private boolean open;
     private long spentTerm;
     private Position floor = Position.EMPTY;
@@ -75,8 +79,15 @@ final class Gate {
             pass = new Census(raft.self, raft.answer(), raft.plan.members(), raft.plan.forced());
             nonce = host.randomLong();
         }
-        pass.toAsk().forEach(server -> host.send(server, new Message.Question(nonce)));
+        Sets.union(pass.toAsk(), callers).forEach(server -> host.send(server, new Message.Question(nonce)));
         review(pass);
+    }
+
+    /** Whoever takes this copy for a member is asked too, since all that it knows of may have left. */
+    void noteCaller(String server) {
+        if (!raft.plan.forced()) {
+            callers.add(server);
+        }
     }
 
     void stopAsking() {

@@ -214,6 +214,7 @@ public final class Raft {
             }
             case InTerm inTerm when gate.isOpen() -> receiveInTerm(from, inTerm);
             case InTerm _ -> {
+                gate.noteCaller(from);
                 if (message.awaitsReply()) {
                     host.send(from, new Absent(0, "its copy is not taking part yet"));
                 }

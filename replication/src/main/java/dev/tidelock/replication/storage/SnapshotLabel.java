@@ -35,7 +35,9 @@ final class SnapshotLabel {
             try (Disk.File file = disk.openToRead(path)) {
                 ByteBuffer label = current ? Blocks.read(file, 0, MAGIC) : readFirstRelease(file);
                 if (label != null) {
-                    return label.array();
+                    byte[] bytes = new byte[label.remaining()];
+                    label.get(bytes);
+                    return bytes;
                 }
             }
         }
