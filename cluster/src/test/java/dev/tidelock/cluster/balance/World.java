@@ -302,6 +302,7 @@ final class World {
                 operations + 2 * all * role.takes(),
                 Math.min(operations, 70.0 * role.clients()),
                 operations * ITEM_BYTES,
+                0,
                 swing * carried(deployment, part) * ITEM_BYTES);
     }
 
