@@ -77,7 +77,8 @@ record PartCounts(String connector, long steps, List<Flow> flows, long items, lo
             }
         }
         double stepped = (steps - earlier.steps) / seconds;
-        return new Traffic(puts, takes, stepped, uses, messages, clientBytes, heavyBytes, Math.max(putBytes, mostBytes));
+        return new Traffic(
+                puts, takes, stepped, uses, messages, clientBytes, heavyBytes, Math.max(putBytes, mostBytes));
     }
 
     private static boolean isHeavy(double readerBytes) {

@@ -15,7 +15,8 @@ public record Traffic(
         double steps,
         double uses,
         double messages,
-        double clientBytes, double heavyBytes,
+        double clientBytes,
+        double heavyBytes,
         double carriedBytes) {
     public static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0, 0, 0);
 

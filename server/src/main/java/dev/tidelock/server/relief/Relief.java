@@ -1,9 +1,9 @@
 package dev.tidelock.server.relief;
 
-import dev.tidelock.cluster.Output;
 import dev.tidelock.client.proto.Feed;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.LocalCopy;
+import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Venue;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.PortClient;
