@@ -90,8 +90,9 @@ final class RunningMember implements Member {
         controller.serve();
         warmUps.serve();
         admin.serve(copies);
-        new Orders(copies).serve(calls);
-        new MoveOrders(copies, warmUps, view, leaders).serve(calls);
+        Orders orders = new Orders(copies, leaderCalls);
+        orders.serve(calls);
+        new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
         meter = new Meter(copies, view, tally);
         meter.serve(calls);
         new Queries(copies).serve(calls);

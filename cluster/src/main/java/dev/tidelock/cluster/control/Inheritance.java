@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import dev.tidelock.cluster.shard.Orders.Consignment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Table;
@@ -40,8 +41,6 @@ final class Inheritance {
     /** A stock, and the shard that has it. */
     record Found(int shard, Stock stock) {}
 
-    /** What one old shard sends to one new part at a stretch. */
-    record Consignment(int source, List<Move> moves) {}
 
     private record Target(int shard, int end) {}
 

@@ -55,9 +55,9 @@ public final class MoveOrders {
     private final CatalogView view;
     private final Leaders leaders;
 
-    public MoveOrders(Copies copies, WarmUps warmUps, CatalogView view, Leaders leaders) {
+    public MoveOrders(Copies copies, Orders orders, WarmUps warmUps, CatalogView view, Leaders leaders) {
         this.copies = copies;
-        this.orders = new Orders(copies);
+        this.orders = orders;
         this.warmUps = warmUps;
         this.view = view;
         this.leaders = leaders;
@@ -110,7 +110,7 @@ public final class MoveOrders {
         String leader = leaders.bestGuess(order.to());
         Server next = leader == null ? null : view.get().server(leader);
         if (next != null) {
-            copies.requireHost(shard).announceSuccessor(next);
+            copies.requireHost(shard).announceSuccessor(order.target().connector(), next);
         }
         Copy copy = copies.get(shard);
         return copy != null && WarmUps.isBusy(copy);

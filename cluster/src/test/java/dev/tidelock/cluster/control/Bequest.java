@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import dev.tidelock.cluster.shard.Orders;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,7 +50,7 @@ final class Bequest {
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);
-            for (Inheritance.Consignment consignment : inheritance.consignments(part.shard())) {
+            for (Orders.Consignment consignment : inheritance.consignments(part.shard())) {
                 for (Move move : consignment.moves()) {
                     assertThat(shards.get(move.name())).isEqualTo(consignment.source());
                     End end = ends.get(move.end());
