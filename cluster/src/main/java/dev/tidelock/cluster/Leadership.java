@@ -52,5 +52,5 @@ public interface Leadership {
      *
      * @return what withdraws the listener
      */
-    Runnable onSuccessor(String connector,  Consumer<Server> listener);
+    Runnable onSuccessor(String connector, Consumer<Server> listener);
 }

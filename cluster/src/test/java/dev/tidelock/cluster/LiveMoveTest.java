@@ -143,7 +143,8 @@ class LiveMoveTest {
             assertThat(out.take().equals(large(number))).as("item %d", number).isTrue();
             out.done();
         }
-        assertThat(cluster.admin().undeploy(new Undeploy(name, false)).dropped()).isZero();
+        assertThat(cluster.admin().undeploy(new Undeploy(name, false)).dropped())
+                .isZero();
     }
 
     private static long copiesBegun(Leadership shard) {

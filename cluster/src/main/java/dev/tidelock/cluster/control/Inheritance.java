@@ -1,12 +1,12 @@
 package dev.tidelock.cluster.control;
 
-import dev.tidelock.cluster.shard.Orders.Consignment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.shard.Orders.Consignment;
 import dev.tidelock.compiler.Succession;
 import dev.tidelock.compiler.Succession.Holder;
 import dev.tidelock.compiler.Succession.Match;
@@ -40,7 +40,6 @@ final class Inheritance {
 
     /** A stock, and the shard that has it. */
     record Found(int shard, Stock stock) {}
-
 
     private record Target(int shard, int end) {}
 

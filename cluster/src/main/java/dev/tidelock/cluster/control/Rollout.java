@@ -247,7 +247,8 @@ final class Rollout {
             var order = new Orders.Install(
                     target(layout, shard), part, source.id(), inheritance.consignments(shard), inheritance.heirs());
             Duration patience = order.consignments().isEmpty() ? ORDER_PATIENCE : FILL_PATIENCE;
-            String obstacle = leaders.call(shard, Orders.INSTALL, order, patience).hindrance();
+            String obstacle =
+                    leaders.call(shard, Orders.INSTALL, order, patience).hindrance();
             if (obstacle != null) {
                 throw Waiting.unavailable(obstacle);
             }

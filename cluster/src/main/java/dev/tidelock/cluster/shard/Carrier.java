@@ -53,7 +53,7 @@ final class Carrier {
                 }
                 var fetch = new Exports.Fetch(
                         source,
-order.forebear(),
+                        order.forebear(),
                         ticket,
                         number,
                         number == 0 ? consignment.moves() : List.of(),

@@ -12,7 +12,6 @@ import dev.tidelock.replication.Appender;
 import io.netty.util.concurrent.Ticker;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;

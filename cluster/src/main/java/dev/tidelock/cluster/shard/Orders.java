@@ -1,18 +1,17 @@
 package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.ClusterException;
-import org.jspecify.annotations.Nullable;
-import dev.tidelock.model.Part;
-import dev.tidelock.engine.Move;
-import java.util.List;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
-import dev.tidelock.engine.Delivery;
+import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.Part;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the catalog's leader tells a shard's leader to do to a part. Each order is answered once it is saved. */
 public final class Orders {

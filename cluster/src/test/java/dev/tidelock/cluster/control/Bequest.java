@@ -1,11 +1,11 @@
 package dev.tidelock.cluster.control;
 
-import dev.tidelock.cluster.shard.Orders;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.control.Inheritance.Found;
+import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.engine.Move;
