@@ -38,6 +38,9 @@ public final class ClientLane extends Lane {
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
+    /** How many of its next operations an earlier leader's proposals may have settled. */
+    private int doubts;
+
     /** Whether some requests wait behind one that has not arrived, and the client is there to send it. */
     private boolean interrupted;
 
@@ -127,6 +130,9 @@ public final class ClientLane extends Lane {
         session.noteWaiting(seq);
         refresh();
         part.noteActivity();
+        if (value != null && port.onPut != null) {
+            port.onPut.run();
+        }
         if (timeoutNanos != Session.NO_TIMEOUT) {
             timeouts.start(session, waiting.own(seq), timeoutNanos);
         }
@@ -153,7 +159,7 @@ public final class ClientLane extends Lane {
     }
 
     void done(PortSession session, long seq) {
-        if (seq >= position() && (port.recovering || seq < Math.min(inherited, cursor))) {
+        if (seq >= position() && (isRecovering() || seq < Math.min(inherited, cursor))) {
             onceReleased.add(() -> session.done(seq));
         } else if (seq >= position()) {
             session.fail(Problem.CONFLICT, "done " + seq + " passes seq " + position() + ", which is not settled");
@@ -170,7 +176,21 @@ public final class ClientLane extends Lane {
 
     /** Whether a round may yet settle the first unsettled operation. */
     boolean isInDoubt() {
-        return isHeld() || port.recovering;
+        return isHeld() || isRecovering();
+    }
+
+    /** Whether an earlier leader may have answered operations that no hold names. */
+    boolean isRecovering() {
+        return doubts > 0 || port.recovering;
+    }
+
+    public void addDoubt() {
+        doubts++;
+    }
+
+    public void removeDoubt() {
+        doubts--;
+        sweep.schedule();
     }
 
     /** The operation was settled under an earlier leader, so a repeat with another value is a conflict. */
