@@ -149,8 +149,12 @@ end:
         isServing && phase[round] == OPEN && round > port.mark && port.held == NONE &&
         port.position == operationOf[round] ->
         port.mark = round;
-        port.held = round;
-        earlyVoteMessages[round] = earlyVoteMessages[round] | (mayVoteEarly(round) -> 1 << leader : 0)
+        port.held = round
+    }
+    /* The pledge may be saved after the share was prepared, and still before the share is. */
+    :: d_step {
+        port.held == round && phase[round] == OPEN && !((earlyVoteMessages[round] >> leader) & 1) && mayVoteEarly(round) ->
+        earlyVoteMessages[round] = earlyVoteMessages[round] | (1 << leader)
     }
     :: d_step { port.held == round && isSaved && phase[round] == OPEN && !voteMessage[round] -> voteMessage[round] = 1 }
     :: d_step {

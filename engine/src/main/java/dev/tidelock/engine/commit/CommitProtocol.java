@@ -12,9 +12,6 @@ import java.util.List;
  * of the rounds that it plans, a {@link Participant} in those from above, and a {@link Relay} for the rest.
  */
 public final class CommitProtocol {
-    /** For the comparison of the two ways to save a commit: {@code -Dtidelock.commit=early} or {@code parallel}. */
-    static final boolean EARLY_VOTES = !"parallel".equals(System.getProperty("tidelock.commit"));
-
     public final Coordinator coordinator;
 
     private final int region;
@@ -40,14 +37,9 @@ public final class CommitProtocol {
         coordinator.recover(commit);
     }
 
-    public void recover(Effect.Propose proposal) {
-        coordinator.recovery.add(proposal);
-    }
-
-    /** A way to a coordinator or a participant may have opened. */
+    /** A way to a coordinator may have opened. */
     public void noteNewWay() {
         participant.noteNewWay();
-        coordinator.recovery.noteNewWay();
     }
 
     /** The part has stopped running. What is prepared or committed still finishes. */
@@ -59,7 +51,8 @@ public final class CommitProtocol {
     public void receive(Messages.Prepare prepare) {
         for (Messages.Share share : prepare.getSharesList()) {
             if (relay.endsHere(share.getRouteList())) {
-                participant.prepare(prepare, share);
+                boolean votesLast = prepare.getSharesCount() == 1;
+                participant.prepare(Wire.roundId(region, prepare.getRound()), share, Wire.items(prepare), votesLast);
             }
         }
         relay.forward(prepare);
@@ -77,8 +70,6 @@ public final class CommitProtocol {
             case DECISION -> participant.decided(round, notice.getPrefix(), route.reversed());
             case ACKNOWLEDGEMENT -> coordinator.acknowledge(round, route.getFirst());
             case QUESTION -> coordinator.answer(round, route.reversed());
-            case INQUIRY -> participant.answerInquiry(round, route.reversed());
-            case ENDORSEMENT -> coordinator.recovery.answered(round, route.getFirst(), notice.getPrefix() > 0);
             case RECOVERY -> coordinator.returnCopies(round, notice.getParticipantTerm(), route.reversed());
             case COPIES -> participant.copiesReturned(round.shard(), notice.getParticipantTerm(), notice.getCopies());
             case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown notice " + notice);

@@ -8,8 +8,6 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.VoteTiming;
-import dev.tidelock.engine.link.Wire;
-import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
@@ -51,8 +49,6 @@ public final class Coordinator {
     private final Relay relay;
     private final Decisions decisions;
     private final EarlyVotes earlyVotes;
-    private final Proposals proposals;
-    final ProposalRecovery recovery;
     private final Lease lease = new Lease();
     private final Map<Long, Round> undecided = new LinkedHashMap<>();
 
@@ -80,8 +76,6 @@ public final class Coordinator {
         this.relay = relay;
         this.decisions = new Decisions(region, topology, relay, () -> pausing);
         this.earlyVotes = new EarlyVotes(region, relay);
-        this.proposals = new Proposals(region, this::reconsider);
-        this.recovery = new ProposalRecovery(region, topology, relay, decisions, proposals);
         this.context = region.context;
         this.closeRounds = new Chore(context.reporting::add, this::closeRounds);
         this.watch = new Chore(context.timers.afterMillis(10), this::watch);
@@ -174,7 +168,7 @@ public final class Coordinator {
     /** Takes up a commit that an earlier leader logged. */
     void recover(Effect.Commit commit) {
         context.count(Counter.RECOVERED_COMMITS);
-        decisions.keep(commit, false);
+        decisions.keep(commit);
     }
 
     public void lose(Piece piece) {
@@ -183,14 +177,8 @@ public final class Coordinator {
                 .forEach(round -> cut(round, 0));
     }
 
-    /** A sink has more or less room. */
-    public void roomChanged() {
-        proposals.checkRoom();
-        reconsider();
-    }
-
     /** Something that a round may be waiting for has changed. */
-    private void reconsider() {
+    public void reconsider() {
         mayDecide = true;
         region.schedule();
     }
@@ -215,8 +203,6 @@ public final class Coordinator {
                 }
                 rounds.remove();
                 decide(round);
-            } else {
-                proposals.proposeIfReady(round);
             }
         }
     }
@@ -232,7 +218,7 @@ public final class Coordinator {
     }
 
     private boolean isReady(Round round) {
-        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom() && !proposals.awaitsLog(round);
+        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom();
         for (Round predecessor : round.predecessors) {
             ready &= predecessor.decided;
             if (predecessor.decided && predecessor.isCutShort() && round.prefix > 0) {
@@ -244,10 +230,6 @@ public final class Coordinator {
     }
 
     private void decide(Round round) {
-        if (round.prefix < Round.WHOLE) {
-            proposals.retract(round);
-        }
-        boolean proposed = proposals.contains(round);
         round.decided = true;
         round.predecessors.clear();
         round.yetToVote.forEach(piece -> stopWaitingFor(round, piece));
@@ -262,12 +244,11 @@ public final class Coordinator {
             context.count(Counter.LAPSED_ROUNDS);
             round.prefix = round.prefixWithinLease(context.nowNanos);
         }
-        if (proposed) {
-            proposals.commit(round);
-        }
-        int committedHolds = commitSteps(round, proposed);
-        decisions.announce(round.id, round.prefix, round.routes(), round.prefix == 0 ? !round.wasProposed : proposed);
-        proposals.dismiss(round.id);
+        int committedHolds = commitSteps(round);
+        decisions.announce(
+                round.id,
+                round.prefix,
+                round.shares.keySet().stream().map(piece -> piece.route).toList());
         if (round.prefix > 0) {
             earlyVotes.saveCopies(round, round.holds.subList(0, committedHolds));
         }
@@ -279,50 +260,42 @@ public final class Coordinator {
     }
 
     /** Commits the prefix, cutting it where a reserved take has gone meanwhile. Returns how many holds that used. */
-    private int commitSteps(Round round, boolean ownAreApplied) {
+    private int commitSteps(Round round) {
         int first = 0;
         for (int place = 0; place < Math.min(round.prefix, round.steps); place++) {
             int past = first;
             while (past < round.holds.size() && round.holds.get(past).step() == place) {
                 past++;
             }
-            List<Hold> holds = round.holds.subList(first, past);
-            if (!ownAreApplied && !hasRoomFor(round.id, holds)) {
+            if (!commitStep(round.id, round.holds.subList(first, past))) {
                 round.prefix = place;
                 break;
             }
-            commitStep(holds, ownAreApplied);
             first = past;
         }
         return first;
     }
 
-    private static boolean hasRoomFor(RoundId round, List<Hold> holds) {
+    private boolean commitStep(RoundId round, List<Hold> holds) {
         for (Hold hold : holds) {
             if (hold.role() == Hold.Role.ROOM && !((OwnEnd) hold.end()).hasRoomFor(round)) {
                 return false;
             }
         }
-        return true;
-    }
-
-    private void commitStep(List<Hold> holds, boolean ownAreApplied) {
         for (Hold hold : holds) {
             LiveEnd end = hold.end();
-            boolean applied = ownAreApplied && end.piece.isOwn();
             if (hold.role() == Hold.Role.ROOM) {
-                if (!applied) {
-                    OwnEnd sink = (OwnEnd) end;
-                    sink.fire(sink.sink(hold.step(), hold.stepId(), hold.value()));
-                }
+                OwnEnd sink = (OwnEnd) end;
+                sink.fire(sink.sink(hold.step(), hold.stepId(), hold.value()));
                 continue;
             }
-            if (hold.role() == Hold.Role.USE && !applied) {
+            if (hold.role() == Hold.Role.USE) {
                 end.commit(hold);
             }
             end.release(hold, true);
         }
         region.stepHappened(holds);
+        return true;
     }
 
     private void fall(Round round) {
@@ -374,13 +347,7 @@ public final class Coordinator {
         openRounds.clear();
         int hops = 0;
         for (Round round : opened) {
-            Messages.Prepare.Builder prepare = round.close();
-            // Participants would have to remember every round since one that a long partition leaves in doubt.
-            if (!CommitProtocol.EARLY_VOTES && round.mayBeProposed() && recovery.isOver()) {
-                prepare.setFloor(Wire.round(proposals.admit(round.id)));
-                proposals.proposeIfReady(round);
-            }
-            relay.forward(prepare.build());
+            relay.forward(round.close());
             if (round.shares.isEmpty()) {
                 reconsider();
             }
@@ -410,7 +377,6 @@ public final class Coordinator {
             } else if (round.reservesRoom && round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
                 context.count(Counter.OVERDUE_ROUNDS);
                 round.overdue = true;
-                proposals.retract(round);
                 round.yetToVote.forEach(piece -> piece.votes.roundOverdue());
                 releaseRoom(round);
             }
@@ -441,8 +407,6 @@ public final class Coordinator {
 
     /** Whether the round may yet be committed by this leader or a later one. */
     private boolean mayYetCommit(RoundId id) {
-        return recovery.contains(id)
-                || id.term() > region.part.self.term()
-                || (isOwn(id) && undecided.containsKey(id.number()));
+        return id.term() > region.part.self.term() || (isOwn(id) && undecided.containsKey(id.number()));
     }
 }

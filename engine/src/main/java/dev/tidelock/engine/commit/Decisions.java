@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * Makes a coordinator's decisions known. A commit is sent once it is certain, and is kept and sent again until every
+ * Makes a coordinator's decisions known. A commit is sent only once it is logged, and is kept and sent again until every
  * fragment has logged it. An abort has no record: it is the answer for any round that is neither kept nor open.
  */
 final class Decisions {
@@ -24,7 +25,7 @@ final class Decisions {
         /** The routes to the fragments that have not acknowledged, by their shards. */
         final Map<Integer, List<Integer>> routes = new TreeMap<>();
 
-        boolean sent;
+        boolean saved;
 
         /** Whether a whole period of repeats has passed since it was sent. */
         boolean old;
@@ -52,22 +53,21 @@ final class Decisions {
         this.repeat = new Chore(context.timers.afterMillis(200), this::repeat);
     }
 
-    /** @param certain whether any later leader would come to the same end, though this turn's record were lost */
-    void announce(RoundId round, int prefix, List<List<Integer>> routes, boolean certain) {
+    void announce(RoundId round, int prefix, List<List<Integer>> routes) {
         if (prefix == 0 || routes.isEmpty()) {
-            onceCertain(certain || routes.isEmpty(), () -> routes.forEach(route -> tell(round, route, 0)));
+            routes.forEach(route -> tell(round, route, 0));
         } else {
             Effect.Commit commit = new Effect.Commit(round, prefix, routes);
             region.part.write(commit);
-            keep(commit, certain);
+            keep(commit);
         }
     }
 
-    void keep(Effect.Commit commit, boolean certain) {
+    void keep(Effect.Commit commit) {
         Kept entry = new Kept(commit);
         kept.put(commit.round(), entry);
-        onceCertain(certain, () -> {
-            entry.sent = true;
+        context.afterCommit(() -> {
+            entry.saved = true;
             send(commit.round(), entry);
         });
         repeat.schedule();
@@ -88,21 +88,16 @@ final class Decisions {
         context.afterCommit(() -> tell(round, route, prefix));
     }
 
-    private void onceCertain(boolean certain, Runnable telling) {
-        if (certain) {
-            telling.run();
-        } else {
-            context.afterCommit(telling);
-        }
-    }
-
     private void repeat() {
         kept.forEach((round, entry) -> {
             if (entry.old) {
-                entry.routes.replaceAll((_, route) -> topology.currentRoute(route));
+                entry.routes.replaceAll((shard, route) -> {
+                    Piece piece = topology.piece(shard);
+                    return piece == null ? route : piece.route;
+                });
                 send(round, entry);
             }
-            entry.old = entry.sent;
+            entry.old = entry.saved;
         });
         if (!kept.isEmpty() && region.part.isAlive()) {
             repeat.schedule();

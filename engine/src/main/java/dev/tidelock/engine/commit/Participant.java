@@ -80,33 +80,28 @@ final class Participant {
         this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
     }
 
-    void prepare(Messages.Prepare message, Messages.Share wanted) {
-        RoundId round = Wire.roundId(region.id, message.getRound());
-        // The votes of any fragments below will come through here later.
-        boolean votesLast = message.getSharesCount() == 1;
+    /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
+    void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items, boolean votesLast) {
         if (!region.part.store.isAboveMark(round)) {
             return;
         }
         Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
         int prefix = recoveries.containsKey(round.shard())
                 ? 0
-                : holdLongestPrefix(share, new Needs(region, round, Wire.items(message)), Wire.needs(wanted));
+                : holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
         if (share.holds.isEmpty()) {
             vote(share, prefix, 0, votesLast);
             return;
         }
         context.count(Counter.PREPARES);
         region.part.write(share.record);
-        if (prefix == Round.WHOLE && message.hasFloor()) {
-            region.part.write(new Effect.Endorse(round, Wire.roundId(region.id, message.getFloor())));
-        }
         inDoubt.put(round, share);
         ask.schedule();
         Runnable earlyVote = () -> {
             context.count(Counter.EARLY_VOTES);
             vote(share, prefix, region.part.self.term(), votesLast);
         };
-        if (!(CommitProtocol.EARLY_VOTES && pledges.voteEarly(round, share.record.route(), share.holds, earlyVote))) {
+        if (!pledges.voteEarly(round, share.record.route(), share.holds, earlyVote)) {
             context.afterCommit(() -> {
                 if (!share.voted) {
                     vote(share, prefix, 0, votesLast);
@@ -164,20 +159,6 @@ final class Participant {
         if (recovery != null) {
             recovery.finish(copies);
         }
-    }
-
-    /** Tells a coordinator's new leader whether the whole share is saved here. If it is not, it never will be. */
-    void answerInquiry(RoundId round, List<Integer> routeBack) {
-        // The mark must stay where it is until the copies above it are back.
-        if (recoveries.containsKey(round.shard())) {
-            return;
-        }
-        if (region.part.store.isAboveMark(round)) {
-            region.part.write(new Effect.Mark(round));
-        }
-        int prefix = region.part.store.hasEndorsed(round) ? Round.WHOLE : 0;
-        context.afterCommit(() -> relay.forward(Wire.notice(Messages.Notice.Kind.ENDORSEMENT, round, routeBack, prefix)
-                .build()));
     }
 
     void decided(RoundId round, int prefix, List<Integer> routeBack) {

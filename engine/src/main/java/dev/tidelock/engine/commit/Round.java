@@ -3,7 +3,6 @@ package dev.tidelock.engine.commit;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.port.PortEnd;
@@ -63,12 +62,6 @@ public final class Round {
     boolean decided;
     boolean reservesRoom;
 
-    /** The log may have a proposal of it, so even its abort must be saved before it is told. */
-    boolean wasProposed;
-
-    /** How many places it needs at each of this shard's sinks. */
-    final Map<OwnEnd, Integer> room = new LinkedHashMap<>(0);
-
     /** How many places it needs at each sink that had none free when a step was planned. */
     final Map<LiveEnd, Integer> expectedRoom = new HashMap<>(0);
 
@@ -123,7 +116,6 @@ public final class Round {
         }
         if (hold.role() == Hold.Role.ROOM) {
             reservesRoom = true;
-            room.merge((OwnEnd) end, 1, Integer::sum);
             if (end.isOverbooked()) {
                 expectedRoom.put(end, 0);
             }
@@ -132,16 +124,7 @@ public final class Round {
         end.acquire(hold, Chain.of(id), id.number());
     }
 
-    /** A later leader could not tell whether a lease was kept. */
-    boolean mayBeProposed() {
-        return !shares.isEmpty() && firstLeasedStep == WHOLE;
-    }
-
-    List<List<Integer>> routes() {
-        return shares.keySet().stream().map(piece -> piece.route).toList();
-    }
-
-    Messages.Prepare.Builder close() {
+    Messages.Prepare close() {
         open = false;
         if (!expectedRoom.isEmpty()) {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
@@ -155,7 +138,7 @@ public final class Round {
         // The round lives on until its decision, and the collector would copy all this meanwhile.
         shares.values().forEach(Messages.Needs.Builder::clear);
         cargo.clear();
-        return prepare.setRound(Wire.round(id));
+        return prepare.setRound(Wire.round(id)).build();
     }
 
     /** Whether another fragment's lossy port has a take is settled only there. */

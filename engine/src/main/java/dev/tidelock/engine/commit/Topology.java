@@ -10,12 +10,6 @@ public interface Topology {
     @Nullable
     Piece piece(int shard);
 
-    /** The way that the tree now has to the fragment at the end of a route, or else that route. */
-    default List<Integer> currentRoute(List<Integer> route) {
-        Piece piece = piece(route.getLast());
-        return piece == null ? route : piece.route;
-    }
-
     /** Shards from the root of the region's tree to this one. */
     List<Integer> path();
 

@@ -45,7 +45,7 @@ public record Hold(
                 lane == null ? 0 : lane.id,
                 stepId,
                 end.kind() == End.Kind.PUT ? LiveEnd.fingerprint(value) : 0,
-                !source && role != Role.REASON ? value : null,
+                !source && role == Role.USE ? value : null,
                 source ? refusal : null);
     }
 

@@ -25,9 +25,6 @@ public abstract class Lane {
     @Nullable
     Lane next;
 
-    /** How many of its free positions the coordinator's logged proposals count on. */
-    public int promised;
-
     private long free;
     private long sinceBeforeHolds;
 
@@ -50,21 +47,6 @@ public abstract class Lane {
 
     public boolean isFree() {
         return free > 0;
-    }
-
-    public boolean isOverpromised() {
-        return promised > free;
-    }
-
-    /** Of this lane and those listed behind it, the one that would be served next once all promises were kept. */
-    public static @Nullable Lane leastPromised(@Nullable Lane first) {
-        Lane least = null;
-        for (Lane lane = first; lane != null && (least == null || least.promised > 0); lane = lane.next) {
-            if (lane.free > lane.promised && (least == null || lane.promised < least.promised)) {
-                least = lane;
-            }
-        }
-        return least;
     }
 
     public boolean isHeld() {
@@ -129,8 +111,5 @@ public abstract class Lane {
         long nowFree = Math.max(0, limit() - cursor);
         end.free += nowFree - free;
         free = nowFree;
-        if (isOverpromised()) {
-            end.region.roomChanged();
-        }
     }
 }

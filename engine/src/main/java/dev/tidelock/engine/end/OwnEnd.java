@@ -77,16 +77,6 @@ public abstract class OwnEnd extends LiveEnd {
         return hold.effect(store.index());
     }
 
-    /** Gives a hold of room the next position of its lane. The use is to be written at once. */
-    public Hold bind(Hold room) {
-        Lane lane = room.lane();
-        Hold use = Hold.use(this, lane, room.step(), room.stepId(), room.value(), room.refusal());
-        if (lane != null) {
-            lane.advancePast(use.index());
-        }
-        return use;
-    }
-
     /** Makes a use happen that was never held. */
     public void fire(Hold use) {
         Lane lane = use.lane();

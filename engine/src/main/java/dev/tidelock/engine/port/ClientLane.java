@@ -38,9 +38,6 @@ public final class ClientLane extends Lane {
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
-    /** How many of its next operations an earlier leader's proposals may have settled. */
-    private int doubts;
-
     /** Whether some requests wait behind one that has not arrived, and the client is there to send it. */
     private boolean interrupted;
 
@@ -159,7 +156,7 @@ public final class ClientLane extends Lane {
     }
 
     void done(PortSession session, long seq) {
-        if (seq >= position() && (isRecovering() || seq < Math.min(inherited, cursor))) {
+        if (seq >= position() && (port.recovering || seq < Math.min(inherited, cursor))) {
             onceReleased.add(() -> session.done(seq));
         } else if (seq >= position()) {
             session.fail(Problem.CONFLICT, "done " + seq + " passes seq " + position() + ", which is not settled");
@@ -176,21 +173,7 @@ public final class ClientLane extends Lane {
 
     /** Whether a round may yet settle the first unsettled operation. */
     boolean isInDoubt() {
-        return isHeld() || isRecovering();
-    }
-
-    /** Whether an earlier leader may have answered operations that no hold names. */
-    boolean isRecovering() {
-        return doubts > 0 || port.recovering;
-    }
-
-    public void addDoubt() {
-        doubts++;
-    }
-
-    public void removeDoubt() {
-        doubts--;
-        sweep.schedule();
+        return isHeld() || port.recovering;
     }
 
     /** The operation was settled under an earlier leader, so a repeat with another value is a conflict. */

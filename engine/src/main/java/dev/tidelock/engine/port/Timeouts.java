@@ -41,7 +41,7 @@ final class Timeouts {
                     () -> giveUp(
                             session,
                             request,
-                            request.seq < lane.cursor || lane.isRecovering()
+                            request.seq < lane.cursor || lane.port.recovering
                                     ? "its step is in doubt"
                                     : "an earlier seq is still waiting"));
             request.keep(session, 0, grace);

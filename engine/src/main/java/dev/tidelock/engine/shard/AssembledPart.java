@@ -59,8 +59,6 @@ final class AssembledPart {
         store.prepared()
                 .forEach(prepare -> region(prepare.round().region()).commit.recover(prepare));
         store.pledges().forEach(pledge -> region(pledge.round().region()).commit.recover(pledge));
-        store.proposals()
-                .forEach(proposal -> region(proposal.round().region()).commit.recover(proposal));
         store.commits().forEach(commit -> region(commit.round().region()).commit.recover(commit));
         if (live.isRunning()) {
             forEachClient(ClientLane::start);
@@ -86,7 +84,6 @@ final class AssembledPart {
                 || (!live.isRunning()
                         && store.prepared().isEmpty()
                         && store.pledges().isEmpty()
-                        && store.proposals().isEmpty()
                         && store.commits().isEmpty()
                         && !buffers.haveItemsOnTheirWay());
     }

@@ -41,7 +41,7 @@ final class AssembledRegion extends Region implements Topology {
 
     @Override
     public void roomChanged() {
-        commit.coordinator.roomChanged();
+        commit.coordinator.reconsider();
     }
 
     @Override

@@ -96,18 +96,7 @@ public sealed interface Effect {
      */
     record SavedHold(int step, long index, boolean reason, Use use) {}
 
-    /**
-     * This shard's own share of a round that it coordinates. Unless it is resolved first, the round is committed if the
-     * fragment at the end of each route endorses it, and the rounds with the numbers in {@code after} commit. A use of a
-     * sink goes to whichever position of its lane is next then.
-     */
-    record Propose(RoundId round, List<List<Integer>> routes, List<Long> after, List<SavedHold> holds)
-            implements Effect {}
-
-    /** This shard has prepared its whole share of the round. It may forget having done so for rounds before {@code floor}. */
-    record Endorse(RoundId round, RoundId floor) implements Effect {}
-
-    /** Applies the first {@code prefix} steps of a prepared share or a proposal, and drops that. */
+    /** Applies the first {@code prefix} steps of a prepared share, and drops the share. */
     record Resolve(RoundId round, int prefix) implements Effect {}
 
     /** No round of that coordinator up to this one may be prepared any more. */

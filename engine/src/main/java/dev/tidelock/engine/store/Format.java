@@ -40,8 +40,6 @@ public final class Format {
     static final int AWAIT = 22;
     static final int WITHDRAW = 23;
     static final int LOCATE = 24;
-    static final int PROPOSE = 25;
-    static final int ENDORSE = 26;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

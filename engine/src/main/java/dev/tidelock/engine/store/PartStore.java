@@ -7,10 +7,8 @@ import com.google.common.collect.MultimapBuilder;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,11 +25,6 @@ public final class PartStore {
     private final List<EndStore> ends = new ArrayList<>();
     private final Map<RoundId, Effect.Prepare> prepared = new LinkedHashMap<>();
     private final Map<RoundId, Effect.Commit> commits = new LinkedHashMap<>();
-    private final Map<RoundId, Effect.Propose> proposals = new LinkedHashMap<>();
-
-    /** Oldest first. */
-    private final Map<Coordinator, Deque<Effect.Endorse>> endorsements = new LinkedHashMap<>();
-
     private final ListMultimap<RoundId, Effect.PrepareCopy> prepareCopies =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final Map<Integer, Effect.Pledge> pledges = new LinkedHashMap<>();
@@ -96,17 +89,6 @@ public final class PartStore {
         return prepared.values();
     }
 
-    /** Each comes after those that it depends on. */
-    public Collection<Effect.Propose> proposals() {
-        return proposals.values();
-    }
-
-    /** Whether the whole share was prepared here. It is known only while its coordinator might ask. */
-    public boolean hasEndorsed(RoundId round) {
-        Deque<Effect.Endorse> kept = endorsements.get(Coordinator.of(round));
-        return kept != null && kept.stream().anyMatch(endorse -> endorse.round().equals(round));
-    }
-
     public Collection<Effect.Commit> commits() {
         return commits.values();
     }
@@ -148,15 +130,6 @@ public final class PartStore {
                 prepared.put(prepare.round(), prepare);
                 marks.put(Coordinator.of(prepare.round()), prepare.round());
             }
-            case Effect.Propose propose -> proposals.put(propose.round(), propose);
-            case Effect.Endorse endorse -> {
-                Deque<Effect.Endorse> kept =
-                        endorsements.computeIfAbsent(Coordinator.of(endorse.round()), _ -> new ArrayDeque<>());
-                kept.add(endorse);
-                while (endorse.floor().isAfter(kept.getFirst().round())) {
-                    kept.removeFirst();
-                }
-            }
             case Effect.Resolve resolve -> resolve(resolve);
             case Effect.Commit commit -> commits.put(commit.round(), commit);
             case Effect.PrepareCopy copy -> prepareCopies.put(copy.round(), copy);
@@ -178,11 +151,8 @@ public final class PartStore {
     }
 
     private void resolve(Effect.Resolve resolve) {
-        Effect.Prepare share = prepared.remove(resolve.round());
-        List<Effect.SavedHold> holds = share == null
-                ? requireNonNull(proposals.remove(resolve.round())).holds()
-                : share.holds();
-        for (Effect.SavedHold held : holds) {
+        for (Effect.SavedHold held :
+                requireNonNull(prepared.remove(resolve.round())).holds()) {
             if (held.step() < resolve.prefix() && !held.reason()) {
                 apply(held.use());
             }
@@ -208,8 +178,6 @@ public final class PartStore {
         orphans.forEach(out);
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));
-        endorsements.values().forEach(kept -> kept.forEach(out));
-        proposals().forEach(out);
         commits().forEach(out);
         prepareCopies().forEach(out);
         pledges().forEach(out);

@@ -87,11 +87,6 @@ public final class RecordReader {
             case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));
             case Format.RESOLVE -> new Effect.Resolve(round(), small());
             case Format.COMMIT -> new Effect.Commit(round(), small(), list(this::route));
-            case Format.PROPOSE -> new Effect.Propose(round(), list(this::route), list(this::number), list(this::held));
-            case Format.ENDORSE -> {
-                RoundId round = round();
-                yield new Effect.Endorse(round, new RoundId(round.region(), round.shard(), number(), number()));
-            }
             case Format.PREPARE_COPY -> new Effect.PrepareCopy(round(), small(), list(this::held));
             case Format.PLEDGE -> {
                 RoundId round = round();

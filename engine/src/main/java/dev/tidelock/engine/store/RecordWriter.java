@@ -1,6 +1,5 @@
 package dev.tidelock.engine.store;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -51,8 +50,6 @@ public final class RecordWriter {
                 version = Math.max(version, Format.PLEDGES_VERSION);
             } else if (effect instanceof Effect.Await
                     || effect instanceof Effect.Withdraw
-                    || effect instanceof Effect.Propose
-                    || effect instanceof Effect.Endorse
                     || effect instanceof Effect.Locate) {
                 version = Format.WAITING_VERSION;
             }
@@ -111,19 +108,10 @@ public final class RecordWriter {
             }
             case Effect.Commit commit -> {
                 round(Format.COMMIT, commit.round());
-                numbers(commit.prefix());
-                routes(commit.routes());
-            }
-            case Effect.Propose propose -> {
-                round(Format.PROPOSE, propose.round());
-                routes(propose.routes());
-                numbers(propose.after().size());
-                numbers(Longs.toArray(propose.after()));
-                holds(propose.holds());
-            }
-            case Effect.Endorse endorse -> {
-                round(Format.ENDORSE, endorse.round());
-                numbers(endorse.floor().term(), endorse.floor().number());
+                numbers(commit.prefix(), commit.routes().size());
+                for (List<Integer> route : commit.routes()) {
+                    route(route);
+                }
             }
             case Effect.PrepareCopy copy -> {
                 round(Format.PREPARE_COPY, copy.round());
@@ -219,13 +207,6 @@ public final class RecordWriter {
 
     private void round(int tag, RoundId round) throws IOException {
         numbers(tag, round.region(), round.shard(), round.term(), round.number());
-    }
-
-    private void routes(List<List<Integer>> routes) throws IOException {
-        numbers(routes.size());
-        for (List<Integer> route : routes) {
-            route(route);
-        }
     }
 
     private void route(List<Integer> route) throws IOException {

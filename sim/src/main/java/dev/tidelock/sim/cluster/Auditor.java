@@ -1,10 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -20,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * when it happens, even if no client would ever see it.
  */
 final class Auditor {
-    private static final int WHOLE = Integer.MAX_VALUE;
-
     private record Round(long deployment, RoundId id) {}
 
     private record Share(Round round, int shard) {}
@@ -48,9 +42,6 @@ final class Auditor {
 
     private final Map<Integer, Store> stores = new TreeMap<>();
     private final Map<Round, Integer> prefixes = new HashMap<>();
-    /** The operations that any log has of each round, until the round is decided. */
-    private final Map<Round, Set<Seq>> preparedSteps = new LinkedHashMap<>();
-
     private final Set<Share> everPrepared = new HashSet<>();
     private final Map<Seq, Settlement> settlements = new HashMap<>();
     private long deployment;
@@ -107,11 +98,6 @@ final class Auditor {
     /** An answer is leaving a shard. It must be what the logs have settled. */
     void checkSaved(String client, long seq, long step, @Nullable Value value, @Nullable String refusal) {
         Settlement told = new Settlement(step, value, refusal);
-        if (settlement(client, seq) == null) {
-            preparedSteps.entrySet().stream()
-                    .filter(entry -> entry.getValue().contains(new Seq(client, seq)))
-                    .forEach(entry -> commitByProposal(entry.getKey()));
-        }
         Settlement saved = settlement(client, seq);
         checkState(told.equals(saved), "%s was told %s of seq %s, but the logs have %s", client, told, seq, saved);
     }
@@ -169,22 +155,14 @@ final class Auditor {
             case Effect.Prepare prepare -> {
                 Share share = new Share(round(prepare.round()), part.part().shard());
                 checkState(everPrepared.add(share), "%s was prepared twice", share);
-                noteSteps(part, prepare.round(), prepare.holds());
             }
-            case Effect.Propose propose -> noteSteps(part, propose.round(), propose.holds());
-            case Effect.Resolve resolve
-            when resolve.round().shard() == part.part().shard() -> endProposal(part, resolve);
             case Effect.Commit commit -> {
                 decide(commit.round(), commit.prefix());
-                forEachShare(
-                        round(commit.round()), (participant, share) -> settle(participant, share, commit.prefix()));
+                forEachShare(commit.round(), (participant, share) -> settle(participant, share, commit.prefix()));
             }
             case Effect.PrepareCopy copy ->
                 owner(copy.shard(), deployment).ifPresent(participant -> settle(participant, copy));
             case Effect.Resolve resolve -> {
-                if (resolve.prefix() > 0) {
-                    commitByProposal(round(resolve.round()));
-                }
                 checkState(
                         resolve.prefix() == 0 || prefixes.containsKey(round(resolve.round())),
                         "%s came before its decision was saved",
@@ -192,7 +170,7 @@ final class Auditor {
                 decide(resolve.round(), resolve.prefix());
             }
             case Effect.Settle settle -> {
-                forEachShare(round(settle.round()), (participant, _) -> {
+                forEachShare(settle.round(), (participant, _) -> {
                     throw new IllegalStateException(
                             settle + " came while shard " + participant.part().shard() + " was in doubt");
                 });
@@ -208,74 +186,7 @@ final class Auditor {
         }
     }
 
-    private void noteSteps(PartStore part, RoundId id, List<Effect.SavedHold> holds) {
-        Set<Seq> steps = preparedSteps.computeIfAbsent(round(id), _ -> new HashSet<>());
-        for (Effect.SavedHold held : holds) {
-            EndStore end = part.ends().get(held.use().end());
-            if (!held.reason() && end.end().kind().port()) {
-                steps.add(new Seq(end.ledger(held.use().lane()).client(), held.index()));
-            }
-        }
-    }
-
-    /**
-     * Someone acts on a round's commit. If the logs are such that any leader would commit it, it counts as decided from now
-     * on, and its proposal must never be retracted. Returns whether it is committed whole.
-     */
-    private boolean commitByProposal(Round round) {
-        RoundId id = round.id();
-        PartStore coordinator = owner(id.shard(), round.deployment()).orElse(null);
-        Effect.Propose proposal = coordinator == null ? null : proposal(coordinator, id);
-        if (coordinator != null
-                && proposal != null
-                && !prefixes.containsKey(round)
-                && proposal.routes().stream()
-                        .allMatch(route -> owner(route.getLast(), round.deployment())
-                                .filter(participant -> participant.hasEndorsed(id))
-                                .isPresent())
-                && proposal.after().stream()
-                        .allMatch(number -> commitByProposal(new Round(round.deployment(), id.sibling(number))))) {
-            prefixes.put(round, WHOLE);
-            for (Effect.SavedHold held : proposal.holds()) {
-                EndStore end = coordinator.ends().get(held.use().end());
-                if (!held.reason()
-                        && end.end().kind().port()
-                        && (end.end().kind().source() || end.end().lossy())) {
-                    settle(end, held.use(), held.index());
-                }
-            }
-            forEachShare(round, (participant, share) -> settle(participant, share, WHOLE));
-        }
-        return prefixes.getOrDefault(round, 0) == WHOLE;
-    }
-
-    private void endProposal(PartStore coordinator, Effect.Resolve resolve) {
-        Round round = round(resolve.round());
-        if (resolve.prefix() == 0) {
-            checkState(!prefixes.containsKey(round), "%s was retracted after its commit was told", round);
-            return;
-        }
-        checkState(commitByProposal(round), "%s was committed, though the logs do not have it whole", round);
-        Multiset<List<Integer>> served = HashMultiset.create();
-        for (Effect.SavedHold held :
-                requireNonNull(proposal(coordinator, round.id())).holds()) {
-            Effect.Use use = held.use();
-            EndStore end = coordinator.ends().get(use.end());
-            if (!held.reason() && end.end().kind().port()) {
-                settle(end, use, end.ledger(use.lane()).nextSeq() + served.add(List.of(use.end(), use.lane()), 1));
-            }
-        }
-    }
-
-    private static Effect.@Nullable Propose proposal(PartStore coordinator, RoundId id) {
-        return coordinator.proposals().stream()
-                .filter(proposal -> proposal.round().equals(id))
-                .findAny()
-                .orElse(null);
-    }
-
     private void decide(RoundId id, int prefix) {
-        preparedSteps.remove(round(id));
         int first = prefixes.computeIfAbsent(round(id), _ -> prefix);
         checkState(first == prefix, "%s ended with %s steps at one shard, and %s at another", id, first, prefix);
     }
@@ -317,10 +228,10 @@ final class Auditor {
         checkState(first.equals(now), "%s was settled as %s, and again as %s", seq, first, now);
     }
 
-    private void forEachShare(Round round, BiConsumer<PartStore, Effect.Prepare> visitor) {
-        copies(round.deployment())
+    private void forEachShare(RoundId round, BiConsumer<PartStore, Effect.Prepare> visitor) {
+        copies(deployment)
                 .forEach(part -> part.prepared().stream()
-                        .filter(share -> share.round().equals(round.id()) && isOwner(part))
+                        .filter(share -> share.round().equals(round) && isOwner(part))
                         .forEach(share -> visitor.accept(part, share)));
     }
 

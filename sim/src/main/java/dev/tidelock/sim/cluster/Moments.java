@@ -26,8 +26,6 @@ final class Moments {
         EARLY_VOTE("participant", "coordinator"),
         RECOVERY("participant", "coordinator"),
         COPIES("coordinator", "participant"),
-        INQUIRY("coordinator", "participant"),
-        ENDORSEMENT("participant", "coordinator"),
         ITEMS("writing half", "reading half"),
         CREDIT("reading half", "writing half"),
         TRANSFER("source", "target"),
@@ -63,7 +61,6 @@ final class Moments {
     private static final Map<Class<?>, String> WRITINGS = Map.ofEntries(
             Map.entry(Effect.Prepare.class, "participant's share"),
             Map.entry(Effect.Resolve.class, "participant's resolution"),
-            Map.entry(Effect.Propose.class, "coordinator's proposal"),
             Map.entry(Effect.Commit.class, "coordinator's commit"),
             Map.entry(Effect.Pledge.class, "participant's pledge"),
             Map.entry(Effect.Unpledge.class, "participant's end of a pledge"),

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +44,11 @@ final class ProgressOracle {
             part.pledges()
                     .forEach(pledge ->
                             inDoubt.add(part.ends().get(pledge.end()).end().name()));
-            Stream.concat(
-                            part.prepared().stream().map(Effect.Prepare::holds),
-                            part.proposals().stream().map(Effect.Propose::holds))
-                    .flatMap(List::stream)
-                    .forEach(held ->
-                            inDoubt.add(part.ends().get(held.use().end()).end().name()));
+            for (Effect.Prepare share : part.prepared()) {
+                share.holds()
+                        .forEach(held -> inDoubt.add(
+                                part.ends().get(held.use().end()).end().name()));
+            }
         }
     }
 
