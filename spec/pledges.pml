@@ -43,6 +43,7 @@ byte current;
 bit recovering[LEADERS];
 bit unsavedPledge[LEADERS];
 bit unsavedRefusal[LEADERS];
+bit pledgedAgain;
 
 /* A round at its coordinator. DECIDED is a commit that is only in the leader's memory. */
 mtype:Phase = { OPEN, ABORTED, DECIDED, KEPT, SETTLED };
@@ -186,13 +187,16 @@ inline applyCopies(answer) {
     recovering[leader] = 0
 }
 
-/* A leader may pledge, and end a pledge, at any time. It starts pledges afresh at most once for each coordinator's term. */
+/* A leader may pledge, and end a pledge, at any time. It pledges once for each coordinator's term, and one
+   leader once more. An end that is undone within its record is no move. */
 proctype Leader(byte leader) {
     byte lastPledge;
 end:
     do
     :: d_step {
-        leader <= current && !recovering[leader] && lastPledge < coordinatorTerm ->
+        leader <= current && !recovering[leader] &&
+        (lastPledge < coordinatorTerm || (leader == 0 && port.pledge == NONE && !pledgedAgain)) ->
+        pledgedAgain = pledgedAgain || lastPledge == coordinatorTerm;
         lastPledge = coordinatorTerm;
         port.pledge = coordinatorTerm;
         unsavedPledge[leader] = 1
