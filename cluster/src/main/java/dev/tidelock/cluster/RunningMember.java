@@ -68,8 +68,11 @@ final class RunningMember implements Member {
                 new TransportOptions(
                         view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
         pieces.register(transport::close);
-        Replication replication =
-                Replication.start(transport, folder.groups(), config.timing().replication());
+        Replication replication = Replication.start(
+                transport,
+                folder.groups(),
+                config.timing().replication(),
+                () -> view.get().nearest(self));
         pieces.register(replication::close);
         calls = new Calls(transport);
         pieces.register(calls::close);
