@@ -14,7 +14,6 @@ import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
-import dev.tidelock.cluster.shard.Rehearsal;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import java.time.Duration;

@@ -21,12 +21,11 @@ public final class MoveOrders {
     public record Send(Target target, int to) {}
 
     /**
-     * For the target.
+     * For both ends.
      *
-     * @param parts the one that comes, and those that may offer it their rules
-     * @param busy whether the source is under load
+     * @param loadComes whether this is the target, and the source is under load
      */
-    public record Warm(int shard, List<Part> parts, boolean busy) {}
+    public record Warm(int shard, Part part, List<Part> neighbours, boolean loadComes) {}
 
     /** How far a part has got. */
     public enum Progress {
@@ -116,13 +115,12 @@ public final class MoveOrders {
         return copy != null && WarmUps.isBusy(copy);
     }
 
-    /** Compiles the expressions, and on a cold server the engine too, which the pause would otherwise wait for. */
+    /** A server that has never been busy first has its engine compiled. */
     private boolean warm(Warm order) {
         copies.requireHost(order.shard());
-        if (order.busy()) {
+        if (order.loadComes()) {
             warmUps.drillIfCold();
         }
-        order.parts().forEach(Rehearsal::requireInstallable);
-        return true;
+        return TrialMove.run(order.part(), order.neighbours());
     }
 }
