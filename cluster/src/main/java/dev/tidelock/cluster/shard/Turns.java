@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /** Takes an engine's turns: inputs, frames, the record and its commit. One thread at a time may call it. */
 final class Turns {
-    private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
+    static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
 
     private record Appended(Turn turn, int bytes, long atNanos) {}
 
