@@ -143,7 +143,7 @@ final class Link {
             standByIfBusy(stream);
             return;
         }
-        if (stream != null) {
+        if (stream != null && lostLeader.isEmpty()) {
             lostLeader = stream.address;
         }
         for (Stream other : streams()) {
@@ -411,6 +411,9 @@ final class Link {
                 if (!nextLeader.isEmpty()) {
                     ask(nextLeader);
                 }
+            } else if (attempts.containsKey(redirect.getLeader())) {
+                // Asking the others again is then of use only if that one does not last.
+                lostLeader = redirect.getLeader();
             } else if (ask(redirect.getLeader())) {
                 trouble = "the port's leader, " + redirect.getLeader() + ", has not answered";
             }
