@@ -149,13 +149,15 @@ final class Nemesis {
     private void loseEarlyVotes() {
         someLeader().ifPresent(leader -> {
             leader.stallLog(200 * Clock.MILLISECOND);
+            // A cancel leaves refusals that the log lacks.
+            world.clients.stream().filter(_ -> random.nextBoolean()).forEach(Client::cancel);
             long pauseNanos = millisUpTo(40);
             world.clock.after(pauseNanos, () -> {
                 if (active && random.nextBoolean()) {
                     someLeader().ifPresent(slow -> slow.pause(millisUpTo(200)));
                 }
             });
-            world.clock.after(pauseNanos + millisUpTo(40), () -> {
+            world.clock.after(pauseNanos + millisUpTo(80), () -> {
                 if (active && leader.isInOffice()) {
                     leader.fall(random.nextBoolean() ? 0 : millisUpTo(300), millisUpTo(10));
                     world.tripwire.arm(random.nextInt(8), millisUpTo(100), pick(List.of("RECOVERY", "COPIES")));
