@@ -64,4 +64,4 @@ That was under the threshold, so small steal now counts. A leader that was stopp
 A setting in each client would be exact, but would do nothing until users set it. The server takes the quickest TCP handshake of each host instead.
 At first it chose the farthest site that the round trip allowed. On real machines none of 57 such moves went to the remote site, and some connectors went back and forth
 between the other two. The likely cause is that the sites' round trips include the servers' time, and so exceed a client's. It now takes the nearest fit, and follows a part's clients
-once in 10 minutes. That has not been run on real machines.
+once in 10 minutes, within 30 s of finding them, since such moves were still being made after 100 s. That has not been run on real machines.

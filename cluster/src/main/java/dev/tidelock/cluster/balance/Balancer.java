@@ -59,7 +59,7 @@ public final class Balancer {
     private final Corrections corrections = new Corrections();
     private final Speeds speeds = new Speeds();
     private final Rests<PartName> partRests = new Rests<>(8);
-    private final Rests<PartName> nearRests = new Rests<>(600);
+    private final Nearness nearness = new Nearness();
     private final Rests<Integer> shardRests = new Rests<>(20);
     private final Rests<Integer> shunnings = new Rests<>(5);
     private final Map<String, Heard> heard = new HashMap<>();
@@ -149,11 +149,7 @@ public final class Balancer {
         if (decision instanceof Decision.Move move) {
             disturbedUntil.put(move.connector(), Double.POSITIVE_INFINITY);
             String site = seen.catalog().requireServer(move.to()).server().site();
-            if (site.equals(seen.demands()
-                    .getOrDefault(move.part(), Picture.Demand.NONE)
-                    .clientSite())) {
-                nearRests.begin(move.part(), now);
-            }
+            nearness.moved(move.part(), site, now);
         }
     }
 
@@ -221,7 +217,7 @@ public final class Balancer {
                 underWay.stream().map(entry -> entry.decision).toList(),
                 Set.copyOf(disturbedUntil.keySet()),
                 partRests.resting(now),
-                nearRests.resting(now),
+                nearness.settled(demands.all(), now),
                 shardRests.resting(now),
                 shunnings.resting(now));
     }
