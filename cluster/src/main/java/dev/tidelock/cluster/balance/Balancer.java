@@ -28,8 +28,8 @@ public final class Balancer {
     /** If this many changes are needed at once, or a new leader, the load has shifted, and the whole cluster is evened out closely. */
     private static final int UPHEAVAL = 3;
 
-    /** So long after the last decision of that, the cluster counts as balanced. */
-    private static final double SETTLING_SECONDS = 12;
+    /** That lasts this long, whatever is left: real machines always differ a little, so it would never end by itself. */
+    private static final double SETTLING_SECONDS = 16;
 
     /** A server that has not answered for this long is given nothing, and a shard's leader is no longer known. */
     private static final double SILENT_SECONDS = 4;
@@ -69,6 +69,7 @@ public final class Balancer {
     private @Nullable Picture picture;
     private double reviewed = Double.NaN;
     private double amissSince = Double.POSITIVE_INFINITY;
+    private double lastAmiss = Double.NEGATIVE_INFINITY;
     private double lastUpheaval = Double.NEGATIVE_INFINITY;
 
     /** Takes in the servers' measurements, and returns what to do. Each decision must be {@linkplain #ended ended}. */
@@ -83,19 +84,20 @@ public final class Balancer {
 
     private List<Decision> decide(Picture seen, double now) {
         if (now - lastUpheaval > SETTLING_SECONDS) {
-            List<Decision> needed = Planner.plan(seen, Tolerance.WIDE);
+            boolean calm = now - lastAmiss > SETTLING_SECONDS;
+            List<Decision> needed = Planner.plan(seen, calm ? Tolerance.CALM : Tolerance.WIDE);
             amissSince = needed.isEmpty() ? Double.POSITIVE_INFINITY : Math.min(amissSince, now);
             if (now - amissSince < AMISS_SECONDS) {
                 return List.of();
             }
             amissSince = Double.POSITIVE_INFINITY;
+            lastAmiss = calm ? now : lastAmiss;
             if (needed.size() < UPHEAVAL && needed.stream().noneMatch(Decision.Lead.class::isInstance)) {
                 return needed;
             }
+            lastUpheaval = now;
         }
-        List<Decision> decisions = Planner.plan(seen, Tolerance.NARROW);
-        lastUpheaval = decisions.isEmpty() ? lastUpheaval : now;
-        return decisions;
+        return Planner.plan(seen, Tolerance.NARROW);
     }
 
     public synchronized void ended(Decision decision, boolean done, double now) {

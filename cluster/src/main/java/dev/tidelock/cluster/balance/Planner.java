@@ -23,22 +23,27 @@ import org.jspecify.annotations.Nullable;
 /** Decides what to change. The result depends on its arguments alone. */
 final class Planner {
     /**
-     * How much unevenness is let be. The gap between the two keeps noise from causing moves.
+     * How much unevenness is let be. The gaps between these keep noise from causing moves.
      *
      * @param band how far above the aim a machine's strain may be, as a factor
      * @param slack and how much more, so that the band is tighter where machines are busy
      * @param leastRelief the share of a machine's work that a change must be worth
      * @param toll a change pauses what it moves, so it must also be worth this share of that
+     * @param comfort up to this strain, the band is {@link #COMFORT_BAND}
      */
-    record Tolerance(double band, double slack, double leastRelief, double toll) {
-        /** To begin moving. */
-        static final Tolerance WIDE = new Tolerance(1.12, 0.055, 0.04, 0.4);
-        /** To go on, once begun. */
-        static final Tolerance NARROW = new Tolerance(1.04, 0.02, 0.015, 0.15);
+    record Tolerance(double band, double slack, double leastRelief, double toll, double comfort) {
+        /** To begin moving. The speeds of real machines come and go, which matters only to those short of room. */
+        static final Tolerance CALM = new Tolerance(1.12, 0.055, 0.04, 0.4, 0.8);
+        /** To relieve a few machines. */
+        static final Tolerance WIDE = new Tolerance(1.12, 0.055, 0.04, 0.4, 0);
+        /** To even out the whole cluster. */
+        static final Tolerance NARROW = new Tolerance(1.04, 0.02, 0.015, 0.15, 0);
     }
 
     static final int CHANGES_AT_ONCE = 24;
     private static final int MOVES_PER_SHARD = 3;
+
+    private static final double COMFORT_BAND = 1.5;
 
     /** A machine with less strain than this has nothing to gain. */
     private static final double EASY = 0.3;
@@ -379,7 +384,7 @@ final class Planner {
     }
 
     private double limit(Tolerance allowed) {
-        return level * allowed.band() + allowed.slack();
+        return Math.max(level * allowed.band() + allowed.slack(), Math.min(level * COMFORT_BAND, allowed.comfort()));
     }
 
     private boolean hasRoom() {
