@@ -11,6 +11,7 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -58,6 +59,9 @@ final class Link {
     private static final int EAGER_SEARCH_TICKS = Loop.ticks(2_000);
     /** How often it tries a server that has failed, while others have yet to answer. */
     private static final int RETRY_TICKS = Loop.ticks(600);
+
+    /** How long a new connection is waited for, before another is made. */
+    private static final int DIAL_TICKS = Loop.ticks(1_000);
 
     private static final int STANDBY_TICKS = Loop.ticks(2_000);
     /** With this many outcomes in that time, it stands by. The load so bounds such connections, whatever the clients. */
@@ -212,7 +216,7 @@ final class Link {
     }
 
     /**
-     * Asks the port's copies in turn, or all healthy ones at once if the leader is lost, and now and then any server, in case they have all
+     * Asks the port's copies in turn, or all healthy ones if the leader is lost, and now and then any server, in case they have all
      * moved. Not often: after a power cut, every client would shake hands with every server.
      */
     private void askNext(boolean retries) {
@@ -222,7 +226,14 @@ final class Link {
             return;
         }
         if (!lostLeader.isEmpty()) {
-            copies.stream().filter(copy -> !servers.isTroubled(copy)).forEach(this::ask);
+            for (String copy : copies) {
+                if (!servers.isTroubled(copy) && (servers.hasChannel(copy) || !isDialling())) {
+                    ask(copy);
+                }
+            }
+            if (isDialling()) {
+                return;
+            }
         }
         if (retries || attempts.isEmpty()) {
             askOneOf(copies, round);
@@ -233,6 +244,13 @@ final class Link {
             others.removeAll(copies);
             askOneOf(others, strays++);
         }
+    }
+
+    /** One connection at a time. With thousands of clients, making them is most of a failover's work. */
+    private boolean isDialling() {
+        return attempts.values().stream()
+                .anyMatch(
+                        other -> !other.accepted && other.quietTicks < DIAL_TICKS && !other.address.equals(lostLeader));
     }
 
     private void askOneOf(List<String> addresses, int start) {
@@ -286,18 +304,25 @@ final class Link {
         final ManagedChannel channel;
         final ClientCall<Request, Response> call;
         int quietTicks;
+        boolean accepted;
         boolean dropped;
         String nextLeader = "";
 
         Stream(String address) {
             this.address = address;
             channel = servers.channel(address);
+            accepted = channel.getState(false) == ConnectivityState.READY;
             call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
             call.sendMessage(Request.newBuilder()
                     .setOpen(open.toBuilder().setLostLeader(lostLeader))
                     .build());
+        }
+
+        @Override
+        public void onHeaders(Metadata headers) {
+            accepted = true;
         }
 
         @Override

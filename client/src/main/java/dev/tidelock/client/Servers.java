@@ -99,6 +99,10 @@ final class Servers {
         return troubledAtNanos.containsKey(address);
     }
 
+    boolean hasChannel(String address) {
+        return channels.containsKey(address);
+    }
+
     boolean mayDial(String address, long nowNanos) {
         Long troubledAt = troubledAtNanos.get(address);
         return channels.containsKey(address)

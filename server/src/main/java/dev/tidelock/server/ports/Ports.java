@@ -10,6 +10,7 @@ import dev.tidelock.cluster.Venue;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -144,9 +145,11 @@ public final class Ports {
         var _ = directory.refresh();
     }
 
+    /** The likelier successor comes first: of two candidates, the one with the greater id gives way. */
     List<String> fallbacks(int shard) {
         return directory.copies(shard).stream()
                 .filter(server -> !server.id().equals(member.self().id()))
+                .sorted(Comparator.comparing(Server::id))
                 .map(Server::address)
                 .toList();
     }
