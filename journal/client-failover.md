@@ -54,5 +54,8 @@ so the election's own time does not compare. Times are in ms.
 
 A second trace showed clients polling a follower that named a winner whose answer they already awaited. They now name that one as lost too (4017c19).
 
+Dialling both copies at once made 3,451 new connections when one of three servers was killed under 6,000 clients. The Java client now makes one at a time, first to
+the copy that wins a tie, and made 2,568. With all 32 cores of a busy machine, the longest wait was 1.2 s both ways.
+
 **Not solved.** A failover still costs one or two connections for each displaced client, and a reader whose takes wait sends five pings a second. So with
 thousands of clients on a few cores, its time grows with their number.

@@ -192,3 +192,18 @@ did not recur at e7702a3: the same seed with 11 `terminate` faults on a machine 
 **Found on the way.** The 2,261 met a move of copies that should not have begun. A paused leader of the catalog woke and repeated its claim. Its successor believed it, since a
 leader never confirms itself, and sent its own heartbeats there. A minute later it replaced itself as silent. That happened in all eight Quaymark runs
 that paused the catalog's leader twice and lasted long enough. A leader now ignores claims of lower terms (94e02bd), and one more such run moved nothing.
+
+## Drilling for as long as it pays
+
+**Problem.** A restarted server took back a shard with a third of 10,000 puts a second, and puts waited 2.1 s. Its log showed no drill. A shard counted as busy
+by its records a second, and one that is short of processor time writes few, large ones. A drill was also only 4,800 small puts, one to a message, which is under the
+optimising compiler's thresholds.
+
+| Option | Verdict |
+|---|---|
+| Judge by bytes as well, and repeat a fuller drill until the compiler is quiet, for 5 s for each MiB a second and 15 s at most | Chosen (4017c19). Each repeat connects afresh and starts new engines, as a takeover does. |
+| Drill with the shard's own connectors | Not built. Made-up values would fail their expressions. |
+| Let followers drill ahead of any failover | Rejected on paper. They lead shards of their own, whose clients would wait for it. |
+| Keep an engine ready on followers | Rejected. Building one took 8 ms in a traced failover of 424 ms, and 288 ms only on a starved machine. |
+
+**The gain was not measured.** The comparison ran at a load average of 140, where neither side kept up. It showed only that the new rule drills where the old one did not.
