@@ -58,4 +58,5 @@ Dialling both copies at once made 3,451 new connections when one of three server
 the copy that wins a tie, and made 2,568. With all 32 cores of a busy machine, the longest wait was 1.2 s both ways.
 
 **Not solved.** A failover still costs one or two connections for each displaced client, and a reader whose takes wait sends five pings a second. So with
-thousands of clients on a few cores, its time grows with their number.
+thousands of clients on a few cores, its time grows with their number. On four cores that other work shared, it was 7.2 s at f345165, but puts had waited
+11 s before the kill too.
