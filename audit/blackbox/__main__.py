@@ -18,12 +18,12 @@ from .cases import SUITES, Case
 from .cluster import TIDELOCK, Cluster, Stuck
 from .drive import drive
 from .exposure import exposures
-from .faults import KINDS, Plan
+from .faults import AIMED_KINDS, KINDS, Plan
 from .judge import judge
 from .planting import plant_errors
 from .probes import run_probes
 from .record import Finding, Record, operations_of
-from .waits import check_waits, longest_waits
+from .waits import check_waits, longest_waits, resumptions
 
 
 def _options() -> argparse.Namespace:
@@ -31,18 +31,16 @@ def _options() -> argparse.Namespace:
         "Exits with 1 if a promise is broken or the interface differs, and with 4 if only a time limit was missed."))
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and what clients do")
     parser.add_argument("--seconds", type=float, default=0, help="of faults; each kind happens at least once")
-    parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=", ".join(KINDS))
+    kinds = KINDS + [kind for aimed in AIMED_KINDS.values() for kind in aimed]
+    parser.add_argument("--faults", nargs="+", choices=kinds, metavar="KIND", help=", ".join(kinds))
     parser.add_argument("--targets", nargs="+", default=[], metavar="ID", help="pick single victims among these")
     parser.add_argument("--suite", choices=SUITES, default="all", help="which connectors, on how many servers")
     parser.add_argument("--launcher", type=Path, default=TIDELOCK, help="another build's bin/tidelock, to check that")
-    parser.add_argument("--upgrade-from", type=Path, metavar="LAUNCHER",
-                        help="an earlier release's bin/tidelock, whose servers are all killed after the calm start")
     parser.add_argument("--only", choices=["probes", "faults"], help="run one half")
     parser.add_argument("--port", type=int, default=24000, help="the first of the loopback ports, about four a server")
     parser.add_argument("--record", type=Path, help="judge this record of an earlier run, with no cluster")
     options = parser.parse_args()
-    if options.upgrade_from and options.only != "faults":
-        parser.error("--upgrade-from needs --only faults")
+    options.faults = options.faults or AIMED_KINDS.get(options.suite, KINDS)
     streams = any(role.streams for case in SUITES[options.suite].cases for role in case.roles)
     if streams and not options.record and not importlib.util.find_spec("tidelock"):
         parser.error("this suite needs the Python client: run clients/python/build, "
@@ -52,8 +50,8 @@ def _options() -> argparse.Namespace:
 
 async def _run(options: argparse.Namespace, folder: Path, record: Record) -> list[Finding]:
     suite = SUITES[options.suite]
-    cluster = Cluster(folder, options.port, suite.servers, str((options.upgrade_from or options.launcher).resolve()))
-    findings: list[Finding] = []
+    cluster = Cluster(folder, options.port, suite.servers, str(options.launcher.resolve()))
+    findings = cluster.findings
     try:
         await cluster.up()
         await cluster.await_health()
@@ -61,7 +59,7 @@ async def _run(options: argparse.Namespace, folder: Path, record: Record) -> lis
             findings += await run_probes(cluster)
         if options.only != "probes":
             plan = Plan(suite.cases, options.faults, options.seconds, options.targets)
-            await drive(cluster, record, plan, options.seed, str(options.launcher.resolve()), findings)
+            await drive(cluster, record, plan, options.seed)
     except Stuck as stuck:
         findings.append(Finding("progress", f"{stuck}. The run ends undrained, so items and steps will seem lost."))
     finally:
@@ -97,7 +95,9 @@ def _report(record: Record, cases: list[Case], findings: list[Finding]) -> int:
             print(f"Stalled by {kind} while a request waited: {dict(sorted(counts.items()))}")
         print(f"Longest wait of a put on the surviving side, and the machine's load on {os.cpu_count()} cores:")
     for fault, wait_s, put in longest_waits(record, operations, cases):
-        print(f"  {fault.kind:14} {','.join(fault.victims):6} {wait_s:5.2f} s  load {fault.machine_load:5.1f}  {put}")
+        print(f"  {fault.kind:15} {','.join(fault.victims):6} {wait_s:5.2f} s  load {fault.machine_load:5.1f}  {put}")
+    for fault, name, wait_s in resumptions(record, operations, cases):
+        print(f"  {fault.kind} {','.join(fault.victims)}: {name} went on {wait_s:.2f} s after the server was back")
     late = list(check_waits(record, operations, cases))
     _print("Missed time limits", late)
     _print("Broken promises and differences from the interface", findings)

@@ -193,6 +193,18 @@ _WAITERS = {
 _ABSENTEES = {"absent": replace(_LONER, once=True), "gone": replace(_LONER, pause_s=0.05)}
 _PLACEMENTS = ["aaa", "bbb", "ccc", "abc", "bca", "cab"]
 
+# The balancer moves only busy parts, so `bench` loads a second buffer beside the one that is judged.
+_LANES = [replace(_TIMED[0], name=f"lane-{index}", sites={},
+                  treo=treo("in, out, bulkIn, bulkOut", "fifo<10000>(in, out) fifo<1000>(bulkIn, bulkOut)"))
+          for index in range(1, 9)]
+_MOVERS = _LANES + _TIMED[3:] + [case for case in CASES if case.name.endswith("-whole")] + [
+    replace(case, sites={}) for name in ("quiet-http", "away-http", "fickle-http")
+    for case in _presences("any", name, _WAITERS[name])]
+FED = Case("fed", treo("in, out", "fifo<200>(in, out)"),
+           [Role("put", "in", window=16, pause_s=0.01, steady=True, streams=True, bulk=100_000, timeout_ms=40_000),
+            Role("take", "out", window=64, pause_s=0.002, steady=True, streams=True)],
+           [shapes("in", "out"), buffer("in", "out", 200)], {"*": "a"}, timed=True)
+
 
 @dataclass(frozen=True)
 class Suite:
@@ -202,6 +214,8 @@ class Suite:
 
 SUITES = {
     "all": Suite(6, CASES),
+    "moves": Suite(6, _MOVERS),
+    "feeds": Suite(6, [FED, *_TIMED]),
     "corridors": Suite(12, _CORRIDORS + [case for case in CASES if case.name.endswith("-cut") and not case.timed][:4]),
     "absences": Suite(3, _TIMED + [case for sites in _PLACEMENTS for name, role in _ABSENTEES.items()
                                    for case in _absences(sites, name, role)]),

@@ -24,6 +24,7 @@ class Role:
     steady: bool = False
     spoiled_share: float = 0  # Of items, which then lack the field `n`.
     padded_share: float = 0.01  # Of items, which then have 8 KB.
+    bulk: int = 0  # Bytes added to each item, of which the record keeps a checksum. Such a role must stream.
     once: bool = False  # It does one operation, and is from then on known but absent.
     rest_s: float = 0  # Added to each random pause.
     streams: bool = False  # Over gRPC. Such a role must be steady.

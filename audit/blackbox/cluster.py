@@ -4,12 +4,15 @@ import asyncio
 import json
 import os
 import signal
+import subprocess
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .record import Finding
 from .wire import Endpoint, now
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -48,6 +51,7 @@ class Cluster:
         self.data = folder / "cluster"
         self.endpoints: list[Endpoint] = []
         self.shunned: list[str] = []  # Servers that are, or are about to be, on the failing side.
+        self.findings: list[Finding] = []  # What went wrong that no record of requests shows.
         self.environment = {**os.environ, "TIDELOCK_CLUSTER": f"127.0.0.1:{port}"}
         self._command_slots = asyncio.Semaphore(6)
 
@@ -67,10 +71,25 @@ class Cluster:
                     process.kill()
             return Ran(await process.wait(), out.decode(), err.decode())
 
-    async def must(self, *arguments: str) -> None:
-        ran = await self.run(*arguments)
+    async def must(self, *arguments: str, stdin: str = "") -> None:
+        ran = await self.run(*arguments, stdin=stdin)
         if ran.code != 0:
             raise Stuck(f"tidelock {' '.join(arguments)} exited with {ran.code}: {ran.err}")
+
+    @contextmanager
+    def bench(self, workload: str, rate: int, seed: int = 1) -> Iterator[None]:
+        """`bench` only adds load. What it reports is not evidence."""
+        addresses = ",".join(entry["address"] for entry in self.servers().values())
+        command = [self.launcher, "bench", workload, "--rate", str(rate), "--warmup", "1s", "--duration", "2h",
+                   "--seed", str(seed), "--cluster", addresses]
+        with (self.folder / f"{Path(workload).stem}.log").open("a") as log:
+            with subprocess.Popen(command, stdout=log, stderr=log) as bench:
+                try:
+                    yield
+                    if bench.poll() is not None:
+                        raise Stuck(f"bench ended early with {bench.returncode}; see {log.name}")
+                finally:
+                    bench.kill()
 
     async def up(self) -> None:
         await self.must("up", "--servers", str(self.size), "--sites", "a,b,c", "--faults",
@@ -135,8 +154,16 @@ class Cluster:
         if reply.status != 200:
             raise Stuck(f"a new placement of {name} got {reply.status} {reply.fields}")
 
+    def witness(self) -> Endpoint:
+        """A server on the surviving side, if there is one."""
+        return min(self.endpoints, key=lambda each: each.name in self.shunned)
+
     async def status(self) -> dict[str, Any]:
-        return (await self.endpoints[0].call("status", {})).fields
+        return (await self.witness().call("status", {})).fields
+
+    async def fragments(self, name: str) -> list[dict[str, Any]]:
+        reply = await self.witness().call("status", {"connector": name})
+        return [each for connector in reply.fields.get("connectors", []) for each in connector["fragments"]]
 
     async def counts(self, names: list[str]) -> Counter[tuple[int, str]]:
         """Counters from `/metrics`, by process id, since they start again with each process."""

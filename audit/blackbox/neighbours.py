@@ -1,6 +1,7 @@
 """Connectors that do their worst within the documented limits, while the others are timed."""
 
 import asyncio
+import json
 from itertools import starmap
 
 from .cases import treo
@@ -17,6 +18,23 @@ async def hoard(cluster: Cluster) -> None:
         await cluster.deploy(f"hoard-{site}", treo("in, out[1..1000]", buffers), {"*": site})
         await cluster.run("put", f"hoard-{site}/in", "--timeout", "2s", stdin=f'"{_LARGE}"\n' * 2)
         await cluster.must("undeploy", f"hoard-{site}", "--force")
+
+    await asyncio.gather(*map(at, "abc"))
+
+
+async def grind(cluster: Cluster) -> None:
+    """On the shard of each timed buffer, every item passes ten filters that take nearly all the iterations allowed."""
+    rule = "value.all(a, value.exists_one(b, b == a))"
+    chain = " ".join(f'filter<"{rule} && size(value) > {index}">(x[{index}], x[{index + 1}])' for index in range(10))
+    text = ("import reo.sync;\nimport reo.filter;\nimport reo.fifo;\n"
+            f"main(in, out) {{ sync(in, x[0]) {chain} fifo<1000>(x[10], out) }}\n")
+
+    async def at(site: str) -> None:
+        await cluster.deploy(f"grind-{site}", text, {})
+        for fragment in (await cluster.fragments(f"timed-{site}"))[:1]:
+            await cluster.must("move", f"grind-{site}", "--to", fragment["server"])
+        await cluster.must("put", f"grind-{site}/in", stdin=f"{json.dumps(list(range(95)))}\n" * 1000)
+        await cluster.must("undeploy", f"grind-{site}", "--force")
 
     await asyncio.gather(*map(at, "abc"))
 

@@ -34,11 +34,12 @@ class Fault:
     recovered: float
     machine_load: float
     changes: dict[str, list[float]] = field(default_factory=dict)  # When a redeploy began and ended each change.
+    rejoined: list[float] = field(default_factory=list)  # From a server's return during a cut to the end of the cut.
 
     @property
     def is_blackout(self) -> bool:
         """Whether a shard may be left without two healthy copies."""
-        return self.kind.endswith(("-all", "-three"))
+        return self.kind.endswith(("-all", "-three", "-in-cut"))
 
     def as_felt_by(self, connector: str) -> "Fault | None":
         """A redeploy concerns only the connectors that it changes, each while its own change lasts."""

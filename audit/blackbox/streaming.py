@@ -1,6 +1,7 @@
 """A client that goes through the Python library, and so through gRPC. The library finds leaders and repeats for it."""
 
 import importlib
+import zlib
 from typing import Any
 
 from .clients import Client
@@ -9,6 +10,10 @@ from .record import NO_ANSWER, Exchange
 from .wire import now
 
 ANY_SERVER = "gRPC"  # No fault names it, so a request is never excused for being at a failing server.
+
+
+def _abridged(item: dict[str, Any]) -> dict[str, Any]:
+    return {**item, "bulk": zlib.crc32(item["bulk"].encode())} if "bulk" in item else item
 
 
 class StreamingClient(Client):
@@ -26,8 +31,11 @@ class StreamingClient(Client):
         exchange = Exchange(self.role.method, request, ANY_SERVER, now(), float("inf"), NO_ANSWER, {})
         self._record.exchanges.append(exchange)
         if self.role.method == "put":
-            request["value"] = self._values[seq]
-            outcome = await self._session.put(request["value"], self.role.timeout_ms / 1000)
+            item = self._values[seq]
+            if self.role.bulk:
+                item = {**item, "bulk": self._random.randbytes(self.role.bulk // 2).hex()}
+            request["value"] = _abridged(item)
+            outcome = await self._session.put(item, self.role.timeout_ms / 1000)
         else:
             outcome = await self._session.take(self.role.timeout_ms / 1000)
         exchange.ended = now()
@@ -39,6 +47,6 @@ class StreamingClient(Client):
         else:
             exchange.status, exchange.answer = 200, {"outcome": kind, "step": f"{outcome.step:x}"}
             if self.role.method == "take":
-                exchange.answer["value"] = outcome.item.parse()
+                exchange.answer["value"] = _abridged(outcome.item.parse())
                 self._session.acknowledge(seq)
         self._settled.add(seq)

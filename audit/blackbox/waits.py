@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .cases import Case
+from .cases import FED, Case
 from .clients import GRACE_S
 from .history import History
 from .record import Fault, Finding, Operation, Record
@@ -28,6 +28,11 @@ def _waits(case: Case, history: History) -> Iterator[tuple[Operation, float]]:
                  and (take.seq == next_served if take.step else take.seq < next_served)]
         if not any(move.overlaps(put.sent, put.answered) for move in moves):
             yield put, _time_outside(put.sent, put.answered, stuck)
+    if case is FED:
+        # A follower that fails holds up no put, only the items that it was to send.
+        put_at = {put.item: put.answered for put in history.at("in")}
+        for take in history.at("out"):
+            yield take, take.answered - max(take.sent, put_at.get(take.item, take.sent))
 
 
 def _time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:
@@ -54,7 +59,24 @@ def longest_waits(record: Record, operations: list[Operation],
             yield fault, wait_s[slowest], slowest
 
 
+def resumptions(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[tuple[Fault, str, float]]:
+    """For each restart during a cut, the last timed connector to go on, and when. Infinite if it needed the heal."""
+    for fault in record.faults:
+        if fault.rejoined:
+            back, healed = fault.rejoined
+            waits = {case.name: float("inf") for case in cases if case.timed}
+            for put in operations:
+                if put.is_put and put.step and put.connector in waits and back < put.answered < healed:
+                    waits[put.connector] = min(waits[put.connector], put.answered - back)
+            if waits:
+                yield fault, max(waits, key=waits.__getitem__), max(waits.values())
+
+
 def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:
+    for fault, name, wait_s in resumptions(record, operations, cases):
+        if wait_s > FAILOVER_S:
+            yield Finding("restart-time", f"{name} went on {wait_s:.2f} s after the server was back, in {fault.kind} "
+                                          f"of {fault.victims}, at load {fault.machine_load:.0f}")
     for fault, wait_s, put in longest_waits(record, operations, cases):
         if wait_s > FAILOVER_S:
             yield Finding("failover-time", f"{put} waited {wait_s:.2f} s, from {put.sent - fault.began:.1f} s after "

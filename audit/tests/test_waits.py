@@ -2,7 +2,7 @@
 
 import unittest
 
-from blackbox.cases import SUITES
+from blackbox.cases import CASES, SUITES
 from blackbox.record import Fault, operations_of
 from blackbox.waits import check_waits
 
@@ -23,6 +23,22 @@ def is_late(stuck_seq: int, stuck_until: float, lifted: float, second_step: str 
     return any(check_waits(record, operations_of(record), SUITES["presences"].cases))
 
 
+def is_late_in_cut(back: float, healed: float) -> bool:
+    record = record_of("timed-a", "in>1; out<1")
+    record.faults.append(Fault("kill-in-cut", ["s1", "s2"], 0, 20, 21, 0, rejoined=[back, healed]))
+    record.exchanges[0].request["timeoutMs"] = 9000
+    record.exchanges[0].ended = 8
+    return any(check_waits(record, operations_of(record), [each for each in CASES if each.name == "timed-a"]))
+
+
+def is_delivered_late(taken: float) -> bool:
+    record = record_of("fed", "in>1; out<1")
+    record.faults.append(Fault("kill-feeder", ["s2"], 0, 20, 21, 0))
+    record.exchanges[1].request["timeoutMs"] = 9000
+    record.exchanges[1].ended = taken
+    return any(check_waits(record, operations_of(record), SUITES["feeds"].cases))
+
+
 class WaitsTest(unittest.TestCase):
     def test_a_put_may_wait_behind_the_oldest_take(self) -> None:
         self.assertFalse(is_late(stuck_seq=2, stuck_until=6, lifted=5))
@@ -41,6 +57,15 @@ class WaitsTest(unittest.TestCase):
 
     def test_the_times_before_and_after_add_up(self) -> None:
         self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=4.2, began=3.8, sent=3.8))
+
+    def test_a_restart_in_a_cut_is_timed_from_the_return_and_must_not_need_the_heal(self) -> None:
+        self.assertFalse(is_late_in_cut(back=7, healed=19))
+        self.assertTrue(is_late_in_cut(back=5, healed=19))
+        self.assertTrue(is_late_in_cut(back=7, healed=7.5))
+
+    def test_a_fed_item_is_timed_until_it_arrives(self) -> None:
+        self.assertFalse(is_delivered_late(taken=3))
+        self.assertTrue(is_delivered_late(taken=6))
 
     def test_a_saved_take_is_no_excuse(self) -> None:
         self.assertTrue(is_late(stuck_seq=2, stuck_until=6, lifted=5, sent=0))
