@@ -350,6 +350,43 @@ release itself write one with its default settings, so each snapshot costs 128 M
 or 232 KB packed. Rounds are caught by a delay of 170 ms between two sites and a kill between the vote and the decision. The gauge of rounds in doubt is sampled too
 seldom to confirm that, so the script restarts the release on the folders and expects it to count eight recovered shares.
 
+## The ninth check: a new Raft core, moves and feeds
+
+Since the eighth, the servers got their own Raft, loop and transport, and the mechanisms below. The audit's upgrade from an older build is gone: a release now
+upgrades by stopping all servers, which `StoredSamplesTest` covers.
+
+| Promise | Faults | Rule |
+|---|---|---|
+| A move keeps items, outcomes and saved requests, and pauses only briefly. | Twelve connectors move without rest, while one end or the catalog's leader is killed, paused or cut off. | The record is judged as if nothing had moved, with no wait excused. |
+| The balancer's moves are as safe. | Eight busy connectors are gathered on a server and released. Once, that server is killed after the first decision. | The same. It picks only busy parts, so each has a second buffer that `bench` loads. |
+| No fault of a feeding follower loses an item. | The follower that `/metrics` shows sending the items fails in four ways, and then the leader. | Items are compared by checksum, and timed until the reader has them. |
+| Two copies serve. | 3 to 5 s into a site's cut, a server elsewhere stops or crashes, and returns with its disk, an old one or none. | Every shard serves before the heal, and no put waits over 2 s from the return on. The docs name no time for this, so the 2 s is the failover's. |
+| Isolation | Ten costly filters run on the shard of each timed buffer. | No timed put waits over 2 s. |
+
+The product's code was that of eea563f. No run broke promises 1 to 4 or 6, and every planted error was caught. Each run shared 10 of 32 cores with another and
+with other work, at a load of 45 to 175.
+
+| Run | Seed | Faults | Requests | Longest wait | Exit |
+|---|---|---|---|---|---|
+| All, with the probes | 9103 | 26 | 812,161 | 5.45 s, an empty disk in a cut | **4: findings 21 to 23** |
+| Moves: 543 on command, and 8 by the balancer | 9101 | 9 | 277,286 | 0.81 s, a cut | 0 |
+| Feeds | 9102 | 5 | 21,043 | 0.78 s, a pause | 0 |
+| Presences | 9104 | 8 | 57,976 | 10.01 s, a planned restart in a cut | **4: finding 21** |
+| Absences | 9105 | 5 | 47,121 | 1.67 s, a cut | 0 |
+
+Found:
+
+21. **A restarted copy can win the election, and then keeps its shard waiting while it replays its log.** After a planned restart in a cut, the warm partner led three
+    shards within 1.1 s. The fourth was led after 8 s, by the restarted server, which is first among its copies and had up to 60 MB of log for each. After a crash, the same took 2.9 s.
+    The cause is inferred from the code, since no line is logged when an election is won.
+22. **An empty disk in a cut served again after 5.45 s**, at a load of 112. The catalog had a leader after 4.4 s, and the shards followed.
+23. **Two puts took 2.3 s through a server that had just restarted**, at a load of 80, with no change of leader.
+
+The checker was changed twice after a run:
+
+- The first run of 9102 ended undrained, since the gRPC client never noted that it had run dry. No earlier suite had drained through it. Its longest wait was 1.68 s, after a kill of the leader.
+- A restart in a cut was timed until each connector's first put completed, which counted a quiet writer's rest and missed a later stall. Every put is timed now. 9104's record gives the same figure.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on

@@ -97,7 +97,7 @@ def _report(record: Record, cases: list[Case], findings: list[Finding]) -> int:
     for fault, wait_s, put in longest_waits(record, operations, cases):
         print(f"  {fault.kind:15} {','.join(fault.victims):6} {wait_s:5.2f} s  load {fault.machine_load:5.1f}  {put}")
     for fault, name, wait_s in resumptions(record, operations, cases):
-        print(f"  {fault.kind} {','.join(fault.victims)}: {name} went on {wait_s:.2f} s after the server was back")
+        print(f"  {fault.kind} {','.join(fault.victims)}: {name} waited {wait_s:.2f} s with the server back")
     late = list(check_waits(record, operations, cases))
     _print("Missed time limits", late)
     _print("Broken promises and differences from the interface", findings)

@@ -98,13 +98,16 @@ class Client:
             request["done"] = min(self._done(), seq - 1)
         exchange = await self._send(self.role.method, request, hang_up, altered)
         if exchange.status in SETTLED and seq not in self._settled:
-            self._settled.add(seq)
-            while self._settled_through + 1 in self._settled:
-                self._settled_through += 1
-            if exchange.status == 200:
-                self.last_completed = exchange.ended
-            elif request["timeoutMs"] >= 1000:
-                self.last_refused_sent = exchange.sent
+            self._settle(seq, exchange)
+
+    def _settle(self, seq: int, exchange: Exchange) -> None:
+        self._settled.add(seq)
+        while self._settled_through + 1 in self._settled:
+            self._settled_through += 1
+        if exchange.status == 200:
+            self.last_completed = exchange.ended
+        elif exchange.request["timeoutMs"] >= 1000:
+            self.last_refused_sent = exchange.sent
 
     async def _send(self, method: str, fields: dict[str, Any], hang_up: bool = False,
                     altered: bool = False) -> Exchange:

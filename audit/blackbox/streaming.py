@@ -49,4 +49,4 @@ class StreamingClient(Client):
             if self.role.method == "take":
                 exchange.answer["value"] = _abridged(outcome.item.parse())
                 self._session.acknowledge(seq)
-        self._settled.add(seq)
+        self._settle(seq, exchange)

@@ -60,14 +60,17 @@ def longest_waits(record: Record, operations: list[Operation],
 
 
 def resumptions(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[tuple[Fault, str, float]]:
-    """For each restart during a cut, the last timed connector to go on, and when. Infinite if it needed the heal."""
+    """For each restart in a cut, the longest wait after the return. Infinite if a connector needed the heal."""
     for fault in record.faults:
         if fault.rejoined:
             back, healed = fault.rejoined
-            waits = {case.name: float("inf") for case in cases if case.timed}
-            for put in operations:
-                if put.is_put and put.step and put.connector in waits and back < put.answered < healed:
-                    waits[put.connector] = min(waits[put.connector], put.answered - back)
+            waits = {}
+            for case in (case for case in cases if case.timed):
+                ports = {role.port for role in case.roles if role.method == "put" and role.shuns}
+                puts = [each for each in operations if each.connector == case.name and each.port in ports
+                        and back < each.answered and each.sent < healed]
+                served = any(put.step and put.answered < healed for put in puts)
+                waits[case.name] = max(put.answered - max(back, put.sent) for put in puts) if served else float("inf")
             if waits:
                 yield fault, max(waits, key=waits.__getitem__), max(waits.values())
 
@@ -75,7 +78,7 @@ def resumptions(record: Record, operations: list[Operation], cases: list[Case]) 
 def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:
     for fault, name, wait_s in resumptions(record, operations, cases):
         if wait_s > FAILOVER_S:
-            yield Finding("restart-time", f"{name} went on {wait_s:.2f} s after the server was back, in {fault.kind} "
+            yield Finding("restart-time", f"{name} waited {wait_s:.2f} s with the server back, in {fault.kind} "
                                           f"of {fault.victims}, at load {fault.machine_load:.0f}")
     for fault, wait_s, put in longest_waits(record, operations, cases):
         if wait_s > FAILOVER_S:
