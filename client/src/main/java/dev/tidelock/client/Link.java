@@ -154,7 +154,7 @@ final class Link {
             if (other != stream) {
                 other.quietTicks++;
             }
-            if (other.quietTicks >= ABANDON_TICKS) {
+            if (other.quietTicks >= (other.unproven ? DIAL_TICKS : ABANDON_TICKS)) {
                 other.broke("no answer");
             }
         }
@@ -305,6 +305,9 @@ final class Link {
         final ClientCall<Request, Response> call;
         int quietTicks;
         boolean accepted;
+        /** On an old connection, and not yet greeted. A partition may have left that socket in TCP's back-off. */
+        boolean unproven;
+
         boolean dropped;
         String nextLeader = "";
 
@@ -312,6 +315,7 @@ final class Link {
             this.address = address;
             channel = servers.channel(address);
             accepted = channel.getState(false) == ConnectivityState.READY;
+            unproven = accepted;
             call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
@@ -323,6 +327,7 @@ final class Link {
         @Override
         public void onHeaders(Metadata headers) {
             accepted = true;
+            unproven = false;
         }
 
         @Override

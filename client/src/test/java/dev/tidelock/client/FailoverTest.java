@@ -70,6 +70,26 @@ class FailoverTest extends ClientFixture {
     }
 
     @Test
+    void anOldConnectionThatCarriesNothingIsReplacedLongBeforeASilentStreamWouldBe() throws InterruptedException {
+        PortWriter writer = connection.writer("queue/in");
+        writer.put(item(1));
+        cluster.elect(1);
+        writer.put(item(2));
+        int before = cluster.connectionsAccepted(0);
+
+        cluster.pause(0);
+        cluster.elect(0);
+        List<CompletableFuture<Outcome>> puts = putAll(writer, items(3, 4));
+        for (int i = 0; i < 600 && cluster.connectionsAccepted(0) == before; i++) {
+            Thread.sleep(10);
+        }
+
+        assertThat(cluster.connectionsAccepted(0)).isGreaterThan(before);
+        cluster.elect(1);
+        assertThat(puts.get(0).join()).isInstanceOf(Outcome.Completed.class);
+    }
+
+    @Test
     void aSilentServerThatStillLeadsIsSentNothingTwice() throws InterruptedException {
         PortWriter writer = connection.writer("wire/in");
         cluster.loseAnswers();
