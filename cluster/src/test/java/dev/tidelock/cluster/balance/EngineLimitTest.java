@@ -1,0 +1,57 @@
+package dev.tidelock.cluster.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.load.Traffic;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class EngineLimitTest {
+    private static final PartName TALKATIVE = new PartName(1, 1);
+    private static final PartName FAST = new PartName(2, 1);
+
+    @Test
+    void busyEnginesOnRoomyMachinesAreWeighedWithoutTheirClients() {
+        Picture whole = picture(2, 100_000);
+        assertThat(cost(whole, FAST)).isLessThan(cost(whole, TALKATIVE));
+
+        Picture engines = EngineLimit.applyTo(whole);
+        assertThat(cost(engines, FAST) / cost(engines, TALKATIVE)).isBetween(1.9, 2.1);
+    }
+
+    @Test
+    void smallMachinesAndIdleEnginesAreWeighedWhole() {
+        for (Picture whole : List.of(picture(1, 100_000), picture(2, 10_000))) {
+            assertThat(EngineLimit.applyTo(whole)).isSameAs(whole);
+        }
+    }
+
+    private static double cost(Picture picture, PartName part) {
+        Demand demand = picture.demands().getOrDefault(part, Demand.NONE);
+        return Costs.leading(demand.traffic(), 0) + demand.surplus();
+    }
+
+    private static Picture picture(double capacity, double steps) {
+        return new Picture(
+                Catalog.EMPTY,
+                Map.of("m", capacity),
+                Map.of(),
+                Set.of("s"),
+                Map.of(1, "s"),
+                Map.of(TALKATIVE, demand(steps, 20_000), FAST, demand(2 * steps, 100)),
+                List.of(),
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                Set.of());
+    }
+
+    private static Demand demand(double steps, double messages) {
+        return new Demand(new Traffic(steps, steps, steps, 2 * steps, messages, 0, 0, 0), 0, null);
+    }
+}
