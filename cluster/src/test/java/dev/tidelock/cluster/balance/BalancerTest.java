@@ -162,8 +162,9 @@ class BalancerTest {
                 .isEqualTo(server);
     }
 
-    @Test
-    void aSlowMachineLendsItsLeadBeforeAnyDataMovesAndGetsItBack() {
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.5})
+    void aSlowMachineLendsItsLeadBeforeAnyDataMovesAndGetsItBack(double speed) {
         World world = new World(1, 9, 0);
         world.catalog.deployments().stream()
                 .skip(1)
@@ -175,11 +176,12 @@ class BalancerTest {
         world.rate = 6_000;
         world.run(30);
         Shard shard = world.shard(shardOf(world, connector));
-        world.speeds.put(shard.preferred(), 0.5);
+        world.speeds.put(shard.preferred(), speed);
         world.run(30);
 
         assertThat(world.made.getFirst().decision()).isInstanceOf(Decision.Lead.class);
-        assertThat(world.made).hasSizeLessThan(4);
+        assertThat(world.made).hasSizeLessThanOrEqualTo(2);
+        assertThat(world.shard(shard.id()).lentTo()).isNotNull();
 
         world.speeds.clear();
         world.run(TEN_MINUTES);
