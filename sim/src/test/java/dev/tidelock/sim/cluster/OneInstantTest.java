@@ -68,6 +68,23 @@ class OneInstantTest {
         assertThat(recallFirstTake(cluster)).containsExactly(item(2));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRequestThatMeetsNoRoundIsSavedByTheFirstCommit(int earlierSteps) {
+        Lockstep cluster = new Lockstep(BROADCAST, APART);
+        Service writer = cluster.open("in");
+        cluster.run(earlierSteps, () -> writer.put(item(1)));
+        cluster.run(30);
+        assertThat(writer.completions()).isEqualTo(earlierSteps);
+        cluster.open("x", "reader").take();
+        cluster.run(2);
+
+        cluster.elect(cluster.shardOf("x"));
+        writer.put(item(2));
+
+        assertThat(recallFirstTake(cluster)).containsExactly(item(2));
+    }
+
     @Test
     void aRequestIsSavedWhenTheLeaseRunsOutThoughTheCoordinatorIsSilent() {
         Lockstep cluster = new Lockstep(BROADCAST, APART);

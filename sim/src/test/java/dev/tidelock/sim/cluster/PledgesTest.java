@@ -13,6 +13,8 @@ class PledgesTest {
     private static final int WRITER = 1;
     private static final int READER = 2;
     private static final int COORDINATOR = 0;
+    private static final String MERGER = "(a, b, out) { sync(a, out) sync(b, out) }";
+    private static final String READER_DECIDES = "out=0 a=1 b=2";
 
     private final Lockstep cluster =
             new Lockstep("(a, b, out) { sync(a, m) sync(b, m) sync(m, out) }", "m=0 a=1 out=2 b=3");
@@ -61,6 +63,48 @@ class PledgesTest {
         cluster.host(COORDINATOR).paused = false;
         writer.session.put(2, Service.item(2), Session.NO_TIMEOUT);
         cluster.run(400);
+        assertThat(writer.hears()).containsExactly("2 completed");
+    }
+
+    @Test
+    void aDecisionThatItsCoordinatorNeverSavesIsNotRecovered() {
+        Lockstep merger = new Lockstep(MERGER, READER_DECIDES);
+        Service reader = voteOnASecondPutWithoutSavingIt(merger);
+        merger.host(COORDINATOR).stalled = true;
+        merger.run(10);
+        merger.elect(WRITER);
+        merger.run(200);
+        assertThat(merger.count("pledge_recoveries")).isPositive();
+        merger.elect(COORDINATOR);
+        merger.run(1000);
+
+        Service writer = merger.open("a", "writer");
+        writer.session.put(2, Service.item(2), 0);
+
+        assertThat(writer.hears()).endsWith("2 refused");
+        assertThat(reader.taken).containsExactly(Service.item(1));
+    }
+
+    @Test
+    void aDeposedCoordinatorCannotDenyWhatItsSuccessorDecided() {
+        Lockstep merger = new Lockstep(MERGER, READER_DECIDES);
+        Lockstep.Host deposed = merger.host(COORDINATOR);
+        merger.elect(COORDINATOR);
+        Lockstep.Host successor = merger.host(COORDINATOR);
+        Service reader = voteOnASecondPutWithoutSavingIt(merger);
+        merger.runUntil(10, () -> reader.completions() == 2);
+        merger.revive(COORDINATOR, deposed);
+        merger.elect(WRITER);
+        merger.run(1000);
+
+        Service writer = merger.open("a", "writer");
+        writer.session.put(2, Service.item(2), 0);
+        merger.run(400);
+        assertThat(writer.hears()).endsWith("2 unknown");
+
+        merger.revive(COORDINATOR, successor);
+        writer.session.put(2, Service.item(2), Session.NO_TIMEOUT);
+        merger.run(2000);
         assertThat(writer.hears()).containsExactly("2 completed");
     }
 
@@ -114,7 +158,7 @@ class PledgesTest {
 
     @Test
     void aSlowWritersPledgeIsSavedWhileItsPutIsOffered() {
-        Lockstep merger = new Lockstep("(a, b, out) { sync(a, out) sync(b, out) }", "out=0 a=1 b=2");
+        Lockstep merger = new Lockstep(MERGER, READER_DECIDES);
         Service writer = merger.open("a");
         Service reader = merger.open("out");
         for (int put = 0; put < 5; put++) {
@@ -138,7 +182,11 @@ class PledgesTest {
         cluster.run(20, () -> in.put(large));
         cluster.run(500);
 
-        assertThat(out.taken).filteredOn(large::equals).hasSizeBetween(1, 5);
+        assertThat(out.taken).filteredOn(large::equals).hasSize(4);
+
+        cluster.host(READER).stalled = false;
+        cluster.run(500);
+        assertThat(out.taken).filteredOn(large::equals).hasSize(20);
     }
 
     /** The first step's shares and pledges are saved, and nothing after them. */
@@ -151,6 +199,20 @@ class PledgesTest {
         cluster.host(READER).stalled = true;
         step(2);
         assertThat(in.hears()).containsExactly("1 completed", "2 completed");
+    }
+
+    /** The writer's log has its pledge and no share, and its vote is on its way. Returns the reader. */
+    private static Service voteOnASecondPutWithoutSavingIt(Lockstep merger) {
+        Service writer = merger.open("a", "writer");
+        Service reader = merger.open("out", "reader");
+        reader.take();
+        reader.take();
+        writer.put(Service.item(1));
+        merger.run(2000);
+        writer.put(Service.item(2));
+        merger.runUntil(10, () -> merger.count("early_votes") == 1);
+        merger.host(WRITER).stalled = true;
+        return reader;
     }
 
     private void stream(int steps) {
