@@ -47,9 +47,13 @@ final class Election {
         return dueNanos;
     }
 
-    /** Lets the members that are listed before this one campaign first. */
+    /**
+     * Lets the members that are listed before this one campaign first. After a restart it also waits out the next try
+     * of any that has been running, since that one could serve at once, and this one only after replaying its log.
+     */
     void start(int rank) {
-        dueNanos = host.nowNanos() + 3L * rank * GIVING_WAY_NANOS;
+        boolean restarted = raft.term() > 0 && !raft.others().isEmpty();
+        dueNanos = host.nowNanos() + 3L * rank * GIVING_WAY_NANOS + (restarted ? 3 * LAST_RETRY_NANOS : 0);
     }
 
     /** There is a leader, so the next election begins afresh. */
