@@ -315,7 +315,7 @@ final class Link {
             this.address = address;
             channel = servers.channel(address);
             accepted = channel.getState(false) == ConnectivityState.READY;
-            unproven = accepted;
+            unproven = accepted && everOpened;
             call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
