@@ -8,8 +8,8 @@ import java.util.Map;
 
 /** Tells which machines get less processor time than the others, from what their servers are denied. */
 final class Speeds {
-    /** Machines that are this close to the usual one count as its equal. */
-    private static final double NOTABLY_SLOW = 0.75;
+    /** Machines that are this close to the usual one count as its equal. Healthy ones dip to two thirds for seconds. */
+    private static final double NOTABLY_SLOW = 0.6;
 
     /** A machine that was slow must be this close before it recovers. */
     private static final double WELL = 0.9;
