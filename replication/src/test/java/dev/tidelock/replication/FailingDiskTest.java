@@ -75,9 +75,13 @@ class FailingDiskTest extends ClusterTest {
         eventually(() -> assertThat(failures).hasPositiveValue());
         cluster.assertAllAgree();
 
+        // A copy may apply what the others have saved. A commit that needs c makes it vouch for all before that.
+        cluster.kill("a");
+        cluster.commit(1);
+
         // The others lose everything, so only what c has saved can bring the records back.
         disk.inject(_ -> Fault.DEAD);
-        cluster.kill("a", "b", "c");
+        cluster.kill("b", "c");
         disk.losePower();
         cluster.disks.putAll(Map.of("a", new FakeDisk(1, 4096), "b", new FakeDisk(2, 4096)));
         cluster.start("a", "b", "c");
