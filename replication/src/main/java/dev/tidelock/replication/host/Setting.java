@@ -42,6 +42,6 @@ final class Setting {
         self = surroundings.messenger().serverId();
         groupId = post.groupId;
         machineStrand = loop.strand();
-        writer = surroundings.workers().get();
+        writer = Boolean.getBoolean("inline") ? loop.strand() : surroundings.workers().get();
     }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 /** The threads that serve clients, shared by gRPC and HTTP. */
 public final class Network implements AutoCloseable {
     /** With more cores than this, clients get threads of their own. With fewer, waking one costs more than it gives. */
-    private static final int SHARED_LOOP_CORES = Integer.getInteger("tidelock.trial.sharedLoopCores", 2);
+    private static final int SHARED_LOOP_CORES = Integer.getInteger("shared", 2);
 
     private final ServerLoop loop;
     private final EventLoopGroup threads;
