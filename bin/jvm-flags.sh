@@ -56,6 +56,9 @@ throughput_flags() {
     crowd_flags
   else
     g1_flags
+    # After a few slow pauses G1 would shrink the young generation to 5% of the heap. Items in flight then survive it,
+    # which makes the next pauses slow too. See journal/cost-of-a-put.md.
+    flags+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40)
     # What outlives two collections stays for good. A quiet server would copy it in each pause for minutes.
     flags+=(-XX:MaxTenuringThreshold=2)
     if [[ $OSTYPE == linux* ]]; then flags+=(-XX:+UseTransparentHugePages); fi

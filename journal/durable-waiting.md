@@ -54,7 +54,5 @@ An HTTP client that repeats by itself, because its own server died, has no way t
 ## What the simulator found
 
 Its new oracle holds a `lossy` to each request from the commit that saved it, where the history checker allowed 2 s. One seed in 6,000 then showed
-an older gap, **which is still open**. A round holds its reasons when it is planned, but binds the take at a lossy sink when the share arrives. In that seed the share
-was delayed by 240 ms, and gave the item to a take that was sent after another reader's take had been saved and missed it. No single instant explains both.
-The put had been sent before either take, and the gap is at most one round long. So the oracle holds a step only to requests that were saved before its puts were sent.
-Closing it means cutting a round short whenever a request arrives at one of its reasons, which a busy broadcast would do in most rounds.
+an older gap: a delayed round could serve a newer take and miss an older one. The oracle was at first narrowed to let that pass. It is strict
+again, and [the gap is closed](one-instant.md).

@@ -35,6 +35,7 @@ rewritten by the same renames.
 | `Commits` | `Decisions` |
 | recall of pledged steps | recovery. Only a client recalls, when it reads a kept outcome. |
 | a claimed turn, a buffer's turn | a claim, a break |
+| the automaton's turn, a leader's claim, a connection's lane | a serial, an announcement, a backlog |
 | `Holding`, `Effect.Held`, `Budget.Holder` | `Stock`, `SavedHold`, `Occupant`. A hold is only what a step has taken of an end. |
 
 "Share" stays for one participant's part of a prepare, since a prepare carries several.
@@ -42,4 +43,4 @@ rewritten by the same renames.
 ## What is left
 
 Classes within `commit`, `negotiate` and `port` still refer to each other. `LiveEnd` and `Lane` still carry the flags that `Offers` keeps,
-and those are now public. The automaton uses "turn" for its order of service.
+and those are now public. `verify`, which shares nothing with the engine, has its own meaning of "lane".

@@ -13,7 +13,7 @@ And each link judged silence by a timer of its own, so a stall of 600 ms tore do
 | A time limit between steps | Needed, but not enough. One step can evaluate any number of expressions, each for up to a few hundred milliseconds. |
 | Suspend the search, and resume it next turn | Rejected on paper. The judge's searches are nested in the main one, an expression cannot be suspended, and each new request would void the work. |
 | Start again each turn, with the expressions' results kept | Rejected on paper. Replaying 200,000 dead ends takes longer than a turn. |
-| Search a snapshot on another thread, and check the step | Chosen. |
+| Search a snapshot on another thread, and check the step | Chosen: 3b0fe9f. |
 
 The check is the one that a participant makes of a step found in stale offers: the uses and the reasons must be as they were. The engine
 still has no thread. It hands its host a job, which the simulator runs a few simulated milliseconds later. One simulated machine in eight
@@ -24,6 +24,16 @@ Work only decides when to read the clock, so a short search never does.
 
 A request whose timeout has passed waits up to 100 ms more if its region has had no time to look at it. Otherwise a put with a timeout
 of 0 could never complete at a costly connector.
+
+| Longest wait of a neighbour's put, on a busy 32-core machine | 080e06c | 3b0fe9f |
+|---|---|---|
+| Beside ten costly filters and 4,000 puts | 14 s | 69 ms |
+| Beside a join with 1,200 writers, from the writers' own Python process | Over 43 s | 492 to 926 ms |
+| The same, from a process of its own | | 30 to 70 ms, and 24 to 66 beside a plain barrier |
+
+The engine alone takes 2.8 to 3.2 µs for a put through a filter and three buffers, against 2.7 to 3.2 before.
+
+Building a region's automaton, which compiles its expressions, still happens within a turn, and so does applying one very wide step.
 
 ## The join
 

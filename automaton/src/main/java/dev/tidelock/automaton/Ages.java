@@ -10,17 +10,17 @@ final class Ages {
     private final Circuit circuit;
     private final Ends ends;
     private final long[] floor;
-    private final long[] turn;
+    private final long[] serial;
     private long latest = Long.MIN_VALUE;
-    private long turns;
+    private long serials;
 
     Ages(Circuit circuit, Ends ends) {
         this.circuit = circuit;
         this.ends = ends;
         floor = new long[circuit.atoms];
-        turn = new long[circuit.atoms];
+        serial = new long[circuit.atoms];
         Arrays.fill(floor, Long.MIN_VALUE);
-        Arrays.setAll(turn, atom -> atom - circuit.atoms);
+        Arrays.setAll(serial, atom -> atom - circuit.atoms);
     }
 
     long since(int atom) {
@@ -41,18 +41,18 @@ final class Ages {
     }
 
     /** Orders atoms of equal age: the one served least recently has the smallest. */
-    long turn(int atom) {
-        return turn[atom];
+    long serial(int atom) {
+        return serial[atom];
     }
 
-    long nextTurn() {
-        return ++turns;
+    long nextSerial() {
+        return ++serials;
     }
 
     boolean before(int left, int right) {
         long leftSince = since(left);
         long rightSince = since(right);
-        return leftSince != rightSince ? leftSince < rightSince : turn[left] < turn[right];
+        return leftSince != rightSince ? leftSince < rightSince : serial[left] < serial[right];
     }
 
     /**
@@ -61,6 +61,6 @@ final class Ages {
      */
     void served(int atom, int mode) {
         floor[atom] = atom < circuit.terminals && mode == 0 ? Long.MIN_VALUE : latest;
-        turn[atom] = nextTurn();
+        serial[atom] = nextSerial();
     }
 }

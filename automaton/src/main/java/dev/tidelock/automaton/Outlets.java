@@ -25,7 +25,7 @@ final class Outlets {
     private final List<@Nullable IntList> wiresByTerminal;
     private final boolean[] indexed;
     private final long[] servedSince;
-    private final long[] servedTurn;
+    private final long[] servedSerial;
     private final IntSet walked;
 
     Outlets(Circuit circuit, View view, Ages ages) {
@@ -37,10 +37,10 @@ final class Outlets {
         wiresByTerminal = new ArrayList<>(Arrays.asList(new IntList[circuit.terminals]));
         indexed = new boolean[circuit.atoms];
         servedSince = new long[circuit.wires];
-        servedTurn = new long[circuit.wires];
+        servedSerial = new long[circuit.wires];
         walked = new IntSet(circuit.nodes);
         Arrays.fill(servedSince, Long.MIN_VALUE);
-        Arrays.setAll(servedTurn, wire -> wire - circuit.wires);
+        Arrays.setAll(servedSerial, wire -> wire - circuit.wires);
     }
 
     /** The router's longest-waiting output that is not plainly blocked, or none. */
@@ -86,10 +86,10 @@ final class Outlets {
             reachedAll &= usedEnds.contains(sink);
         }
         servedSince[wire] = reachedAll ? Long.MIN_VALUE : ages.latest();
-        servedTurn[wire] = ages.nextTurn();
+        servedSerial[wire] = ages.nextSerial();
         int router = circuit.atomOf[wire];
         if (queues.queueOf(wire) == router) {
-            queues.put(router, wire, sinks.length == 0 ? servedSince[wire] : queues.since(wire), servedTurn[wire]);
+            queues.put(router, wire, sinks.length == 0 ? servedSince[wire] : queues.since(wire), servedSerial[wire]);
         }
     }
 
@@ -122,7 +122,7 @@ final class Outlets {
         if (queues.queueOf(wire) != Queues.NONE && queues.since(wire) == since) {
             return false;
         }
-        queues.put(circuit.atomOf[wire], wire, since, servedTurn[wire]);
+        queues.put(circuit.atomOf[wire], wire, since, servedSerial[wire]);
         return true;
     }
 

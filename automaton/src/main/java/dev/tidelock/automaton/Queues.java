@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbered priority queues of numbered entries, each of which is in at most one queue. The smallest {@code since} comes
- * first, and among equals the smallest {@code turn}.
+ * first, and among equals the smallest {@code serial}.
  */
 final class Queues {
     static final int NONE = -1;
@@ -14,14 +14,14 @@ final class Queues {
     private final int[] home;
     private final int[] position;
     private final long[] since;
-    private final long[] turn;
+    private final long[] serial;
 
     Queues(int queues, int entries) {
         heaps = new IntList[queues];
         home = new int[entries];
         position = new int[entries];
         since = new long[entries];
-        turn = new long[entries];
+        serial = new long[entries];
     }
 
     int size(int queue) {
@@ -46,12 +46,12 @@ final class Queues {
         return since[entry];
     }
 
-    long turn(int entry) {
-        return turn[entry];
+    long serial(int entry) {
+        return serial[entry];
     }
 
     /** Adds the entry, or moves it from where it was. */
-    void put(int queue, int entry, long entrySince, long entryTurn) {
+    void put(int queue, int entry, long entrySince, long entrySerial) {
         IntList heap = heap(queue);
         if (queueOf(entry) != queue) {
             remove(entry);
@@ -60,7 +60,7 @@ final class Queues {
             heap.add(entry);
         }
         since[entry] = entrySince;
-        turn[entry] = entryTurn;
+        serial[entry] = entrySerial;
         settle(heap, entry, position[entry]);
     }
 
@@ -77,7 +77,7 @@ final class Queues {
     }
 
     boolean before(int left, int right) {
-        return since[left] != since[right] ? since[left] < since[right] : turn[left] < turn[right];
+        return since[left] != since[right] ? since[left] < since[right] : serial[left] < serial[right];
     }
 
     private void settle(IntList heap, int entry, int hole) {

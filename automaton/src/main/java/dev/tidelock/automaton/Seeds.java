@@ -37,7 +37,7 @@ final class Seeds {
         if (since == Ages.NEVER) {
             queues.remove(seed);
         } else {
-            queues.put(main, seed, since, ages.turn(seed));
+            queues.put(main, seed, since, ages.serial(seed));
         }
         if (gate != Queues.NONE && gate != main && queues.queueOf(main + gate) == main) {
             enter(gate);
@@ -59,7 +59,7 @@ final class Seeds {
         }
     }
 
-    /** Removes and returns the seed whose turn it is, or none. */
+    /** Removes and returns the seed that is next, or none. */
     int poll() {
         for (int entry = queues.first(main); entry != Queues.NONE; entry = queues.first(main)) {
             if (entry >= main && !open.test(entry - main)) {
@@ -96,7 +96,7 @@ final class Seeds {
 
     /** Puts a seed that has just been polled behind a gate. */
     void queue(int seed, int gate) {
-        queues.put(gate, seed, queues.since(seed), ages.turn(seed));
+        queues.put(gate, seed, queues.since(seed), ages.serial(seed));
     }
 
     int behind(int gate) {
@@ -116,7 +116,7 @@ final class Seeds {
         if (first == Queues.NONE) {
             queues.remove(main + gate);
         } else {
-            queues.put(main, main + gate, queues.since(first), queues.turn(first));
+            queues.put(main, main + gate, queues.since(first), queues.serial(first));
         }
     }
 

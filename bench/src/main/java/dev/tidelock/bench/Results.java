@@ -29,6 +29,11 @@ final class Results implements AutoCloseable {
             long durationNanos,
             long reshuffleNanos,
             List<String> sites) {
+        Setting {
+            // Results before version 3 have none.
+            reshuffleNanos = reshuffleNanos == 0 ? Long.MAX_VALUE : reshuffleNanos;
+        }
+
         /** How often the hot connectors are drawn, the first time included. */
         long draws() {
             return Math.ceilDiv(warmupNanos + durationNanos, reshuffleNanos);

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.net.ServerLoop;
 import java.io.IOException;
 import java.util.List;
@@ -20,6 +21,9 @@ public interface Member extends Venue, AutoCloseable {
     Service service(String name, Service.Handler handler);
 
     ClusterAdmin admin();
+
+    /** The clients that are served here, so that their connectors can be run near them. */
+    Audience audience();
 
     /** Runs {@code drill} once, and waits for it, if this server is about to take over a busy shard while still cold. */
     void onWarmUp(Runnable drill);

@@ -6,6 +6,12 @@ import java.util.function.LongSupplier;
 
 /** The bulk of what this server sends: responses to gRPC clients, and records to followers. Any thread may call it. */
 public final class Output {
+    /**
+     * The rate from which a reader is offered a feed. For measuring, 0 turns feeds off; the leader of a connector with
+     * four readers then sends three times the bytes. See journal/follower-delivery.md.
+     */
+    public static final long HEAVY_READER_BYTES_PER_SECOND = Long.getLong("tidelock.feeds.bytesPerSecond", 3 << 20);
+
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int FOLLOWERS = 2;
 

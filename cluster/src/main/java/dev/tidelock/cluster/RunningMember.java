@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.Copies;
@@ -44,6 +45,7 @@ final class RunningMember implements Member {
     private final Follower follower;
     private final Directory directory;
     private final AdminDesk admin;
+    private final Meter meter;
 
     static RunningMember start(MemberConfig config, ServerLoop loop) throws IOException {
         Closer pieces = Closer.create();
@@ -90,7 +92,8 @@ final class RunningMember implements Member {
         admin.serve(copies);
         new Orders(copies).serve(calls);
         new MoveOrders(copies, warmUps, view, leaders).serve(calls);
-        new Meter(copies, view, tally).serve(calls);
+        meter = new Meter(copies, view, tally);
+        meter.serve(calls);
         new Queries(copies).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Regrouping(self.id(), copies, view).serve(calls);
@@ -127,6 +130,11 @@ final class RunningMember implements Member {
     @Override
     public Service service(String name, Service.Handler handler) {
         return calls.serve("application/" + name, handler);
+    }
+
+    @Override
+    public Audience audience() {
+        return meter.audience();
     }
 
     @Override

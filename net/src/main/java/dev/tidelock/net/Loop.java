@@ -24,7 +24,8 @@ public interface Loop extends Executor {
 
     /**
      * A sequence of tasks that may take long, or block. They normally run within the cycle, which wakes no thread. But
-     * the loop goes on without a task that overstays, so a task must touch nothing that belongs to the loop.
+     * the loop goes on without a task that overstays, and with cores to spare a busy strand gets a thread of its own.
+     * So a task must touch nothing that belongs to the loop.
      */
     Executor strand();
 

@@ -12,6 +12,7 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.DefaultPromise;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
@@ -20,7 +21,10 @@ import io.netty.util.internal.ThreadExecutorMap;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** The real {@link Loop}, which is also a Netty event loop. Netty's own cannot change threads, as a {@link Driver} needs. */
@@ -30,8 +34,14 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
 
     private static final int TASKS_AT_A_TIME = 4096;
 
+    /** With no more than this, waking another thread costs more than it gives. See journal/one-loop.md. */
+    private static final int FEW_CORES = 2;
+
+    private final boolean spareCores;
+    private final ThreadFactory strandThreads = new DefaultThreadFactory("strand", true);
+
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
-    private final Queue<Strand> readyStrands = PlatformDependent.newMpscQueue();
+    private final Queue<Runnable> readyStrands = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> atEndOfCycle = new ArrayDeque<>();
     private final Driver driver = new Driver("loop", this::drive);
     private final Alarms alarms = new Alarms(this::reconsiderSleep);
@@ -66,10 +76,16 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
         }
     }
 
-    private ServerLoop() {}
+    private ServerLoop(boolean spareCores) {
+        this.spareCores = spareCores;
+    }
 
     public static ServerLoop start() {
-        var loop = new ServerLoop();
+        return start(Runtime.getRuntime().availableProcessors());
+    }
+
+    static ServerLoop start(int cores) {
+        var loop = new ServerLoop(cores > FEW_CORES);
         loop.execute(loop::tick);
         loop.driver.start();
         return loop;
@@ -100,8 +116,8 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
             fetchFromScheduledTaskQueue(tasks);
             alarms.ring(beganNanos, tasks::add);
             runTasks();
-            for (Strand strand; (strand = readyStrands.poll()) != null; ) {
-                if (!driver.lend(strand::runBatch)) {
+            for (Runnable batch; (batch = readyStrands.poll()) != null; ) {
+                if (!driver.lend(batch)) {
                     return;
                 }
                 runTasks();
@@ -159,14 +175,21 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
 
     @Override
     public Executor strand() {
-        String caller = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass().getSimpleName();
-        if (System.getProperty("own", "").contains(caller.substring(0, 1))) {
-            return java.util.concurrent.Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("strand" + caller.charAt(0)).factory());
-        }
-        return new Strand(ready -> {
-            readyStrands.add(ready);
+        Executor inCycle = batch -> {
+            readyStrands.add(batch);
             wake();
-        });
+        };
+        return new Strand(inCycle, spareCores ? ownThread() : inCycle);
+    }
+
+    /** The thread ends when it has no work, so nobody need close it. */
+    private Executor ownThread() {
+        return new ThreadPoolExecutor(0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), strandThreads);
+    }
+
+    /** Whether work that keeps a thread busy is better done beside the loop. */
+    public boolean hasSpareCores() {
+        return spareCores;
     }
 
     private void reconsiderSleep() {

@@ -4,7 +4,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,25 +11,43 @@ import org.slf4j.LoggerFactory;
 final class Strand implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Strand.class);
 
+    /** A strand that works for more of the time than this would keep the loop's sockets and other strands waiting. */
+    private static final double BUSY_SHARE = Integer.getInteger("busy", 10) / 100.0;
+
+    /** The time over which that share is averaged. */
+    private static final double MEMORY_NANOS = 250e6;
+
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unfinished = new AtomicInteger();
-    private final Consumer<Strand> onReady;
+    private final Runnable batch = this::runBatch;
+    private final Executor whenLight;
+    private final Executor whenBusy;
 
-    /** Each call of {@code onReady} asks for one of {@link #runBatch}, and the next comes only after that. */
-    Strand(Consumer<Strand> onReady) {
-        this.onReady = onReady;
+    // Handed from each batch to the next by the count of unfinished tasks.
+    private double workedNanos;
+    private long workedUntilNanos = System.nanoTime();
+
+    /** Each batch of tasks goes to one of the two executors, and the next only when it has ended. */
+    Strand(Executor whenLight, Executor whenBusy) {
+        this.whenLight = whenLight;
+        this.whenBusy = whenBusy;
     }
 
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
         if (unfinished.getAndIncrement() == 0) {
-            onReady.accept(this);
+            schedule();
         }
     }
 
+    private void schedule() {
+        (workedNanos > BUSY_SHARE * MEMORY_NANOS ? whenBusy : whenLight).execute(batch);
+    }
+
     /** Runs the tasks that are waiting now. */
-    void runBatch() {
+    private void runBatch() {
+        long beganNanos = System.nanoTime();
         int count = unfinished.get();
         for (int left = count; left > 0; left--) {
             try {
@@ -39,8 +56,11 @@ final class Strand implements Executor {
                 LOG.error("A task failed. This is a bug; please report it.", e);
             }
         }
+        long endedNanos = System.nanoTime();
+        workedNanos = workedNanos * Math.exp((workedUntilNanos - endedNanos) / MEMORY_NANOS) + endedNanos - beganNanos;
+        workedUntilNanos = endedNanos;
         if (unfinished.addAndGet(-count) > 0) {
-            onReady.accept(this);
+            schedule();
         }
     }
 }

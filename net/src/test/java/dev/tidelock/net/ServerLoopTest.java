@@ -2,6 +2,7 @@ package dev.tidelock.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,32 @@ class ServerLoopTest {
         assertThat(CompletableFuture.runAsync(() -> {}, strand).thenApplyAsync(_ -> List.copyOf(seen), loop))
                 .succeedsWithin(PATIENCE)
                 .isEqualTo(IntStream.range(0, 5000).boxed().toList());
+    }
+
+    @Test
+    void aStrandLeavesTheLoopOnlyWhileItIsBusyAndCoresAreToSpare() {
+        try (var few = ServerLoop.start(2);
+                var many = ServerLoop.start(4)) {
+            Executor confined = few.strand();
+            Executor free = many.strand();
+            assertThat(threadAfter(free, () -> {})).startsWith("loop");
+
+            Runnable work = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            assertThat(threadAfter(confined, work)).startsWith("loop");
+            assertThat(threadAfter(free, work)).startsWith("strand");
+
+            Await.until(() -> threadAfter(free, () -> {}).startsWith("loop"));
+        }
+    }
+
+    /** The name of the thread that runs the batch after the work's. */
+    private static String threadAfter(Executor strand, Runnable work) {
+        var name = new CompletableFuture<String>();
+        strand.execute(() -> {
+            work.run();
+            strand.execute(() -> name.complete(Thread.currentThread().getName()));
+        });
+        return name.join();
     }
 
     @Test

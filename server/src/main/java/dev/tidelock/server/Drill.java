@@ -9,6 +9,7 @@ import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.MockUp;
@@ -88,6 +89,7 @@ final class Drill {
                         gatekeeper(),
                         new Ports(mockUp, metrics),
                         new Relief(mockUp, metrics),
+                        new Audience(),
                         admin,
                         metrics)) {
             try {

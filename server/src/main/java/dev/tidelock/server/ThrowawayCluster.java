@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -118,6 +120,10 @@ public final class ThrowawayCluster implements AutoCloseable {
             throw new IllegalStateException("every server has been stopped");
         }
         return first.getValue().member().admin();
+    }
+
+    Member member(int server) {
+        return Objects.requireNonNull(running.get(server)).member();
     }
 
     /** The server, counted from 0, that runs a port now; -1 if none does. */

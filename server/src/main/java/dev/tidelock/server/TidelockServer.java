@@ -92,7 +92,15 @@ public final class TidelockServer implements AutoCloseable {
             listeners.register(listen(
                     config.listen(),
                     () -> GrpcServer.start(
-                            addresses.grpc(), credentials, network, gatekeeper, ports, relief, admin, metrics)));
+                            addresses.grpc(),
+                            credentials,
+                            network,
+                            gatekeeper,
+                            ports,
+                            relief,
+                            member.audience(),
+                            admin,
+                            metrics)));
             listeners.register(listen(
                     config.http(),
                     () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));

@@ -13,11 +13,14 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** What a gRPC stream does between the client and a shard. */
 class PortStreamTest {
@@ -31,6 +34,21 @@ class PortStreamTest {
     @AfterEach
     void stop() {
         member.stopServer();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aClientIsPlacedByItsRoundTripWhileItsStreamLasts() throws Exception {
+        Map<String, Long> farSites = Map.of("far", TimeUnit.SECONDS.toNanos(1));
+        try (RawStream _ = open("orders/in")) {
+            assertThat(member.audience().sites("near", farSites).values()).containsExactly("near");
+        }
+        for (int waits = 0;
+                waits < 1_000 && !member.audience().sites("near", farSites).isEmpty();
+                waits++) {
+            Thread.sleep(10);
+        }
+        assertThat(member.audience().sites("near", farSites)).isEmpty();
     }
 
     @Test

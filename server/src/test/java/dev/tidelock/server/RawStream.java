@@ -29,10 +29,11 @@ final class RawStream implements AutoCloseable {
     }
 
     RawStream(String address, Open.Builder open, CallOptions options) {
-        channel = NettyChannelBuilder.forTarget("dns:///" + address)
-                .usePlaintext()
-                .flowControlWindow(1 << 20)
-                .build();
+        this(NettyChannelBuilder.forTarget("dns:///" + address).usePlaintext(), new Metadata(), open, options);
+    }
+
+    RawStream(NettyChannelBuilder server, Metadata headers, Open.Builder open, CallOptions options) {
+        channel = server.flowControlWindow(1 << 20).build();
         call = channel.newCall(PortsGrpc.getSessionMethod(), options);
         call.start(
                 new ClientCall.Listener<>() {
@@ -41,7 +42,7 @@ final class RawStream implements AutoCloseable {
                         responses.add(response);
                     }
                 },
-                new Metadata());
+                headers);
         send(Request.newBuilder().setOpen(open));
     }
 

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
+import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.model.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,6 +64,8 @@ final class StubMember implements Member, Directory {
         shard.endTerm();
     }
 
+    private final Audience audience = new Audience();
+
     @Override
     public Server self() {
         return self;
@@ -88,6 +91,11 @@ final class StubMember implements Member, Directory {
         handler.complete(answers);
         return (_, request, _) ->
                 Objects.requireNonNull(believedLeader).handler.join().handle(self.id(), request);
+    }
+
+    @Override
+    public Audience audience() {
+        return audience;
     }
 
     @Override

@@ -2,7 +2,7 @@ package dev.tidelock.cluster.balance;
 
 import dev.tidelock.cluster.load.Traffic;
 
-/** What work costs a machine, in cores. Only the ratios steer the balancer, apart from what counts as idle. */
+/** What work costs a machine, in cores. Only the ratios steer the balancer, apart from what counts as idle. See journal/balancing.md. */
 final class Costs {
     private static final double MICRO = 1e-6;
 
@@ -10,11 +10,11 @@ final class Costs {
     private static final double STEP = 1.5 * MICRO;
 
     private static final double USE = 0.5 * MICRO;
-    private static final double FOLLOWED_USE = 0.15 * MICRO;
+    private static final double FOLLOWED_USE = 0.5 * MICRO;
     /** Decoding a put or take, and encoding its answer. */
     private static final double OPERATION = 1 * MICRO;
     /** A client's request and its answer. */
-    private static final double MESSAGE = 50 * MICRO;
+    private static final double MESSAGE = 70 * MICRO;
 
     /** A byte sent or received, with its encryption. */
     private static final double BYTE = 0.003 * MICRO;
@@ -23,10 +23,10 @@ final class Costs {
     private static final int FOLLOWERS = 2;
 
     /** A busy shard cuts about this many records a second, however many steps they hold. */
-    private static final double RECORDS = 150;
+    static final double RECORDS = 150;
 
-    private static final double LED_RECORD = 250 * MICRO;
-    private static final double FOLLOWED_RECORD = 120 * MICRO;
+    private static final double LED_RECORD = 600 * MICRO;
+    private static final double FOLLOWED_RECORD = 400 * MICRO;
     /** A part trades about this many frames a second with each neighbour. */
     private static final double FRAMES = 200;
 
@@ -50,12 +50,20 @@ final class Costs {
                 + (traffic.puts() + traffic.takes()) * OPERATION
                 + traffic.messages() * MESSAGE
                 + neighbours * Math.min(traffic.uses(), FRAMES) * FRAME
-                + (traffic.clientBytes() + traffic.carriedBytes() * (FOLLOWERS + Math.min(neighbours, 2))) * BYTE
+                + (traffic.clientBytes()
+                                - fed(traffic)
+                                + traffic.carriedBytes() * (FOLLOWERS + Math.min(neighbours, 2)))
+                        * BYTE
                 + traffic.carriedBytes() * LOGGED_BYTE;
     }
 
     static double following(Traffic traffic) {
-        return traffic.uses() * FOLLOWED_USE + traffic.carriedBytes() * (BYTE + LOGGED_BYTE);
+        return traffic.uses() * FOLLOWED_USE + traffic.carriedBytes() * (BYTE + LOGGED_BYTE) + fed(traffic) * BYTE;
+    }
+
+    /** What each follower may send to heavy readers. The leader is spared only as much, since not every reader is fed. */
+    private static double fed(Traffic traffic) {
+        return traffic.heavyBytes() / FOLLOWERS;
     }
 
     /** What a shard's records cost its leader, apart from what is in them. */

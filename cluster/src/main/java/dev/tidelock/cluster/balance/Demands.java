@@ -26,7 +26,7 @@ final class Demands {
     private static final double SURPLUS_SECONDS = 30;
 
     /** Machines differ by this much, so only engine time beyond this many times the estimate is a surplus. */
-    private static final double TOLERATED = 3;
+    private static final double TOLERATED = 2;
 
     private final Map<PartName, Demand> demands = new HashMap<>();
 
@@ -86,7 +86,7 @@ final class Demands {
             return 0;
         }
         double running = usage.engines() * usage.cpu() / (usage.cpu() + usage.waiting());
-        double explained = firing + load.led().size() * Costs.leadingRecords(Double.MAX_VALUE);
+        double explained = firing + load.led().size() * Costs.leadingRecords(Costs.RECORDS);
         return Math.max(0, Math.min(running, usage.cpu()) - TOLERATED * explained) / firing;
     }
 }

@@ -39,7 +39,7 @@ final class Planner {
     private static final int MOVES_PER_SHARD = 3;
 
     /** A machine with less strain than this has nothing to gain. */
-    private static final double EASY = 0.2;
+    private static final double EASY = 0.3;
 
     /** Nor has one with less than this share of what a single part must put on some machine. */
     private static final double BESIDE_LARGEST = 0.4;
@@ -86,6 +86,7 @@ final class Planner {
         this.picture = picture;
         this.tolerance = tolerance;
         scales = new Scales(picture);
+        scales.openHomes();
         mean = scales.meanStrain();
         double largestPart = scales.groups().stream()
                 .flatMap(group -> group.pieces.stream())
@@ -171,9 +172,16 @@ final class Planner {
         String successor = "";
         double most = Math.max(toBeat, tolerance.leastRelief() * machine.cores);
         for (Group group : machine.groups) {
-            if (!group.head.equals(machine) || !mayChangeLeader(group)) {
+            if (!group.head.equals(machine) || group.pieces.isEmpty() || !mayChangeLeader(group)) {
                 continue;
             }
+            // A successor that several parts overload would only have to pass them on.
+            double bearable = group.pieces.stream()
+                                    .filter(piece -> Costs.talks(piece.uses()))
+                                    .count()
+                            > 1
+                    ? limit(Tolerance.WIDE)
+                    : Double.MAX_VALUE;
             for (String server : group.shard.copies()) {
                 if (server.equals(group.leader) || !Leads.allowed(picture.catalog(), group, server)) {
                     continue;
@@ -181,7 +189,7 @@ final class Planner {
                 double relief = (scales.stress() - withLeader(group, server, scales::stress)) / machine.price();
                 double strain = withLeader(group, server, scales.machineOf(server)::strain);
                 if (relief > Math.max(most, TOLL * group.leading)
-                        && strain <= Math.min(LEAD_MARGIN * machine.strain(), limit(Tolerance.WIDE))) {
+                        && strain <= Math.min(LEAD_MARGIN * machine.strain(), bearable)) {
                     chosen = group;
                     successor = server;
                     most = relief;
@@ -305,10 +313,10 @@ final class Planner {
         return cheapest;
     }
 
-    /** A follower does about a fifth of a leader's work. */
+    /** A follower does about a quarter of a leader's work. */
     private static double price(Group group) {
         return group.head.price()
-                + group.followers.stream().mapToDouble(Machine::price).sum() / 5;
+                + group.followers.stream().mapToDouble(Machine::price).sum() / 4;
     }
 
     private boolean isOpen(Group group) {

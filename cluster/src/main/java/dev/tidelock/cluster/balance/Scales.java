@@ -10,10 +10,12 @@ import dev.tidelock.cluster.catalog.Shard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Weighs each machine's work, and keeps the weights right while changes are tried out. A machine's <i>strain</i> is its
@@ -107,6 +109,22 @@ final class Scales {
                 .forEach(this::addPieces);
         groups.values().forEach(group -> chargeGroup(group, 1));
         picture.underWay().forEach(this::apply);
+    }
+
+    /**
+     * Charges for one shard on each machine as if it were busy. The first part on an idle shard would otherwise bear
+     * the whole cost of its records, and no single move would ever seem worth that.
+     */
+    void openHomes() {
+        Set<Machine> opened = new HashSet<>();
+        for (Group group : groups()) {
+            String home = group.shard.home();
+            if (home != null && isWorking(home) && !group.shard.siteDurable() && opened.add(machineOf(home))) {
+                chargeGroup(group, -1);
+                group.uses += Costs.RECORDS;
+                chargeGroup(group, 1);
+            }
+        }
     }
 
     Collection<Machine> machines() {

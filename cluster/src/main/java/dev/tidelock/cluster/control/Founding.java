@@ -155,7 +155,7 @@ final class Founding {
                 sources.add(server);
             }
         });
-        String claimant = leaders.lastClaimant();
+        String claimant = leaders.lastAnnouncer();
         if (claimant != null) {
             sources.add(claimant);
         }

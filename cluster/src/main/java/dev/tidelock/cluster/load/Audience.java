@@ -21,7 +21,7 @@ public final class Audience {
     private static final double MOST = 2 / 3.0;
 
     /** One connector's part here. */
-    record Seat(String connector, int shard) {}
+    public record Seat(String connector, int shard) {}
 
     private static final class Client {
         final Seat seat;
@@ -43,7 +43,7 @@ public final class Audience {
     }
 
     /** The site of each part that has most of its clients at one, given the round trips to the other sites. */
-    Map<Seat, String> sites(String here, Map<String, Long> nanosBySite) {
+    public Map<Seat, String> sites(String here, Map<String, Long> nanosBySite) {
         Map<Seat, Multiset<String>> counts = new HashMap<>();
         for (Client client : clients) {
             String site = site(client.roundTripNanos.getAsLong(), here, nanosBySite);

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.load;
 
+import dev.tidelock.cluster.Output;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
@@ -54,6 +55,7 @@ record PartCounts(String connector, long steps, List<Flow> flows, long items, lo
         double uses = 0;
         double messages = 0;
         double clientBytes = 0;
+        double heavyBytes = 0;
         double putBytes = 0;
         double mostBytes = 0;
         for (int end = 0; end < flows.size(); end++) {
@@ -71,9 +73,15 @@ record PartCounts(String connector, long steps, List<Flow> flows, long items, lo
                 putBytes += passed;
             } else if (flow.kind() == End.Kind.TAKE) {
                 takes += used;
+                heavyBytes += isHeavy(passed / Math.max(1, flow.clients())) ? passed : 0;
             }
         }
         double stepped = (steps - earlier.steps) / seconds;
-        return new Traffic(puts, takes, stepped, uses, messages, clientBytes, Math.max(putBytes, mostBytes));
+        return new Traffic(
+                puts, takes, stepped, uses, messages, clientBytes, heavyBytes, Math.max(putBytes, mostBytes));
+    }
+
+    private static boolean isHeavy(double readerBytes) {
+        return Output.HEAVY_READER_BYTES_PER_SECOND > 0 && readerBytes >= Output.HEAVY_READER_BYTES_PER_SECOND;
     }
 }

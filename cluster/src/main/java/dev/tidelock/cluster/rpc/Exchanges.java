@@ -63,7 +63,9 @@ final class Exchanges {
     }
 
     void serve(String name, Service.Handler handler) {
-        handlers.put(name, handler);
+        if (handlers.putIfAbsent(name, handler) != null) {
+            throw new IllegalStateException("two calls between servers are named " + name);
+        }
     }
 
     /** See {@link Service#call}. */

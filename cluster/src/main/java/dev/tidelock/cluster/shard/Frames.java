@@ -63,7 +63,7 @@ final class Frames {
     private void receive(String from, byte[] message) {
         ByteBuffer header = ByteBuffer.wrap(message);
         int shard = header.getInt();
-        leaders.claimed(header.getInt(), from, header.getLong());
+        leaders.announced(header.getInt(), from, header.getLong());
         Copy copy = copies.apply(shard);
         EngineHost host = copy == null ? null : copy.host();
         if (host == null) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Who leads each shard, learned from the leaders themselves and never from the catalog.
  *
  * <p>A new leader tells its own copies, the copies of its neighbours, and whoever asked about its shard lately. Every
- * frame repeats the claim. A server that uses a belief which has not been confirmed for a while, or hears that it is
+ * frame repeats that. A server that uses a belief which has not been confirmed for a while, or hears that it is
  * wrong, asks all the shard's copies. A wrong belief costs only time.
  */
 public final class Leaders {
@@ -33,7 +33,7 @@ public final class Leaders {
 
     // A message is its kind, a shard, a term and, for a hint, the id of a server.
     private static final byte ASK = 1;
-    private static final byte CLAIM = 2;
+    private static final byte ANNOUNCEMENT = 2;
     private static final byte HINT = 3;
     private static final int HEADER_BYTES = 1 + Integer.BYTES + Long.BYTES;
 
@@ -58,7 +58,7 @@ public final class Leaders {
             .expireAfterWrite(WATCH_FOR)
             .<Watcher, Boolean>build()
             .asMap();
-    private volatile @Nullable String lastClaimant;
+    private volatile @Nullable String lastAnnouncer;
 
     public Leaders(Transport transport, CatalogView view) {
         this.transport = transport;
@@ -137,8 +137,8 @@ public final class Leaders {
     }
 
     /** A server that is known to be in the cluster, for one that has lost its view of the catalog. */
-    public @Nullable String lastClaimant() {
-        return lastClaimant;
+    public @Nullable String lastAnnouncer() {
+        return lastAnnouncer;
     }
 
     public void doubt(int shard) {
@@ -152,7 +152,7 @@ public final class Leaders {
 
     void elected(int shard, long term) {
         ownTerms.put(shard, term);
-        claimed(shard, transport.serverId(), term);
+        announced(shard, transport.serverId(), term);
         Catalog catalog = view.get();
         Set<String> audience = new HashSet<>(holders(catalog, shard));
         for (int neighbour : neighbours(catalog, shard)) {
@@ -162,7 +162,7 @@ public final class Leaders {
         watchers.keySet().stream()
                 .filter(watcher -> watcher.shard() == shard)
                 .forEach(watcher -> audience.add(watcher.server()));
-        audience.forEach(server -> claim(shard, server));
+        audience.forEach(server -> announce(shard, server));
     }
 
     void deposed(int shard) {
@@ -172,14 +172,14 @@ public final class Leaders {
     }
 
     /** Tells a server that this one leads the shard, if it does. */
-    void claim(int shard, String server) {
+    void announce(int shard, String server) {
         Long term = ownTerms.get(shard);
         if (term != null && !server.equals(transport.serverId())) {
-            send(server, CLAIM, shard, term, "");
+            send(server, ANNOUNCEMENT, shard, term, "");
         }
     }
 
-    void claimed(int shard, String server, long term) {
+    void announced(int shard, String server, long term) {
         Belief belief = belief(shard);
         long now = System.nanoTime();
         synchronized (belief) {
@@ -230,11 +230,11 @@ public final class Leaders {
         switch (kind) {
             case ASK -> {
                 watchers.put(new Watcher(shard, from), true);
-                claim(shard, from);
+                announce(shard, from);
             }
-            case CLAIM -> {
-                lastClaimant = from;
-                claimed(shard, from, term);
+            case ANNOUNCEMENT -> {
+                lastAnnouncer = from;
+                announced(shard, from, term);
             }
             case HINT -> hinted(shard, from, ByteString.copyFrom(fields).toStringUtf8());
             default -> {}

@@ -17,7 +17,7 @@ final class Pacing {
     /** Up to this many, it has none while no record is outstanding. Frames do not count, as they are batches already. */
     private static final double QUIET_INPUTS_PER_SECOND = 1_000;
 
-    private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("gap", 2));
     private static final double RATE_WINDOW_SECONDS = 0.05;
 
     private final DoubleSupplier pressureGauge;

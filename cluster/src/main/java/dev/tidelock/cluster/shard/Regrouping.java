@@ -21,7 +21,7 @@ public final class Regrouping {
     /** Asks a surviving copy to go on with only {@code survivors}. */
     public record Force(int shard, List<String> survivors) {}
 
-    public static final Method<Move, Boolean> MOVE = new Method<>("move", Move.class, Boolean.class);
+    public static final Method<Move, Boolean> MOVE = new Method<>("regroup", Move.class, Boolean.class);
     public static final Method<Force, Boolean> FORCE = new Method<>("force", Force.class, Boolean.class);
 
     private final String self;

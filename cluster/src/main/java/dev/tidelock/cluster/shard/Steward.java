@@ -163,7 +163,7 @@ public final class Steward implements AutoCloseable {
             copies.closeStopped(fitness);
             List<CopyReport> reports = copies.reports();
             // A copy that lost its disk may know nobody else from whom to learn the catalog.
-            reports.forEach(report -> report.lagging().forEach(server -> leaders.claim(report.shard(), server)));
+            reports.forEach(report -> report.lagging().forEach(server -> leaders.announce(report.shard(), server)));
             gauges.sample(catalog, reports);
             copies.all().forEach(Copy::prepareForFailover);
         }

@@ -34,8 +34,8 @@ final class World {
     static final List<String> SITES = List.of("a", "b", "c");
     private static final int ITEM_BYTES = 512;
     private static final double CORES_PER_COPY_OF_AN_ITEM = 4e-6;
-    private static final double CORES_PER_CLIENT = 0.003;
-    private static final double IDLE_CORES = 0.1;
+    private static final double CORES_PER_CLIENT = 0.004;
+    private static final double IDLE_CORES = 0.2;
     private static final double MOVE_SECONDS = 2;
 
     /** What one part does for each of its connector's puts. */
@@ -302,6 +302,7 @@ final class World {
                 operations + 2 * all * role.takes(),
                 Math.min(operations, 70.0 * role.clients()),
                 operations * ITEM_BYTES,
+                all * role.takes() * ITEM_BYTES > role.clients() * 3e6 ? all * role.takes() * ITEM_BYTES : 0,
                 swing * carried(deployment, part) * ITEM_BYTES);
     }
 

@@ -34,12 +34,12 @@ class LeadersTest {
         try (Transport transport = start("s1")) {
             Leaders leaders = new Leaders(transport, new CatalogView(Catalogs.crowd(3)));
             leaders.elected(Shard.CATALOG, 3);
-            leaders.claimed(1, "s2", 3);
+            leaders.announced(1, "s2", 3);
             // Long enough for a lower term to be believed.
             Thread.sleep(Duration.ofMillis(1100));
 
-            leaders.claimed(Shard.CATALOG, "s0", 2);
-            leaders.claimed(1, "s0", 2);
+            leaders.announced(Shard.CATALOG, "s0", 2);
+            leaders.announced(1, "s0", 2);
 
             assertThat(leaders.lastKnown(Shard.CATALOG)).isEqualTo("s1");
             assertThat(leaders.lastKnown(1)).isEqualTo("s0");
@@ -50,11 +50,11 @@ class LeadersTest {
     void thoseWhoWaitHearOfANewLeaderOrAreToldToAskAgain() throws IOException {
         try (Transport transport = start("s1")) {
             Leaders leaders = new Leaders(transport, new CatalogView(Catalogs.crowd(3)));
-            leaders.claimed(1, "s2", 3);
+            leaders.announced(1, "s2", 3);
             assertThat(leaders.news(1)).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(false);
 
             CompletableFuture<Boolean> news = leaders.news(1);
-            leaders.claimed(1, "s0", 4);
+            leaders.announced(1, "s0", 4);
 
             assertThat(news).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(true);
         }
@@ -75,8 +75,8 @@ class LeadersTest {
                             firstAskedAbout.complete(ByteBuffer.wrap(message).getInt(1)));
             bystander.setAddress("s1", copy.address());
             Leaders leaders = new Leaders(bystander, new CatalogView(catalog));
-            leaders.claimed(Shard.CATALOG, "s0", 1);
-            leaders.claimed(1, "s0", 1);
+            leaders.announced(Shard.CATALOG, "s0", 1);
+            leaders.announced(1, "s0", 1);
 
             // It has no address, so it is lost.
             bystander.send("s0", Channels.FRAMES, new byte[0]);

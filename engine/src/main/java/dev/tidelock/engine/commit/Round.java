@@ -5,6 +5,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
@@ -34,6 +35,10 @@ public final class Round {
 
     final RoundId id;
     final long startNanos;
+    private final long leaseNanos;
+
+    /** The first step that may rely on the absence of a request, and so on the {@link Lease}. */
+    private int firstLeasedStep = WHOLE;
 
     /** In the order of their steps. */
     final List<Hold> holds = new ArrayList<>();
@@ -68,8 +73,9 @@ public final class Round {
     private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
     private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
 
-    Round(RoundId id, long startNanos) {
+    Round(RoundId id, long startNanos, long leaseNanos) {
         this.id = id;
+        this.leaseNanos = leaseNanos;
         this.startNanos = startNanos;
     }
 
@@ -89,8 +95,19 @@ public final class Round {
         return prefix < steps;
     }
 
+    /** How many of its steps could be committed at that time, for all that the lease says. */
+    int prefixWithinLease(long nowNanos) {
+        return nowNanos - startNanos > leaseNanos ? firstLeasedStep : WHOLE;
+    }
+
     void add(Hold hold) {
         LiveEnd end = hold.end();
+        if (mayRelyOnAbsence(hold)) {
+            firstLeasedStep = Math.min(firstLeasedStep, hold.step());
+            if (end instanceof PortEnd port) {
+                port.relyOnAbsence(leaseNanos);
+            }
+        }
         if (!end.piece.isOwn()) {
             shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
                     .addNeeds(need(hold));
@@ -124,13 +141,20 @@ public final class Round {
         return prepare.setRound(Wire.round(id)).build();
     }
 
+    /** Whether another fragment's lossy port has a take is settled only there. */
+    private static boolean mayRelyOnAbsence(Hold hold) {
+        LiveEnd end = hold.end();
+        return end.kind().port() && (hold.role() == Hold.Role.REASON || (end.definition.lossy() && !end.piece.isOwn()));
+    }
+
     private Messages.Need need(Hold hold) {
         LiveEnd end = hold.end();
         Messages.Need.Builder need = Messages.Need.newBuilder()
                 .setStep(hold.step())
                 .setStepId(hold.stepId())
                 .setEnd(end.index)
-                .setAfter(end.lastRound);
+                .setAfter(end.lastRound)
+                .setLeaseNanos(mayRelyOnAbsence(hold) ? leaseNanos : 0);
         if (hold.role() == Hold.Role.REASON) {
             return need.setReason(true).setExpected(end.digest()).build();
         }

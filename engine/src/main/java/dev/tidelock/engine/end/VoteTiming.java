@@ -12,7 +12,7 @@ public final class VoteTiming {
     private static final long FIRST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** A lost link ends a round much sooner. This is for a participant that is connected but cannot commit. */
-    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
+    public static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long SHORTEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long LONGEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(400);

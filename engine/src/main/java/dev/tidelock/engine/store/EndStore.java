@@ -7,7 +7,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +15,20 @@ import org.jspecify.annotations.Nullable;
 public final class EndStore {
     private final int index;
     private final End end;
-    private final Map<Integer, Ledger> ledgers = new LinkedHashMap<>();
+    private final SequencedMap<Integer, Ledger> ledgers = new LinkedHashMap<>();
     private final Items items;
     private final Sharing sharing;
+    private final End.Kind kind;
     private @Nullable Value content;
+
+    /** The first of {@link #ledgers}, which at most ports is the only one. A look-up costs three cache misses. */
+    private @Nullable Ledger first;
 
     /** Both ends of a whole buffer are given the same {@code items}. */
     EndStore(int index, End end, Items items, Sharing sharing) {
         this.index = index;
         this.end = end;
+        this.kind = end.kind();
         this.items = items;
         this.sharing = sharing;
     }
@@ -41,7 +46,7 @@ public final class EndStore {
     }
 
     public Ledger ledger(int lane) {
-        return requireNonNull(ledgers.get(lane));
+        return first != null && first.lane() == lane ? first : requireNonNull(ledgers.get(lane));
     }
 
     /** False once its client has been erased. */
@@ -93,14 +98,16 @@ public final class EndStore {
 
     void add(int lane, String client, long done) {
         checkState(ledgers.put(lane, new Ledger(index, lane, client, done, sharing)) == null, "lane %s is taken", lane);
+        first = ledgers.firstEntry().getValue();
     }
 
     void forget(int lane) {
         ledgers.remove(lane);
+        first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();
     }
 
     void use(Effect.Use use) {
-        switch (end.kind()) {
+        switch (kind) {
             case PUT, TAKE -> ledger(use.lane()).settle(use);
             case PUSH -> items.add(requireNonNull(use.value()));
             case POP -> items.dropBefore(items.start() + 1);

@@ -40,6 +40,10 @@ public final class Ledger {
     private final String client;
     private final Ring<Page> pages;
     private final Sharing sharing;
+
+    /** The page of {@link #nextSeq}, if it has been made. */
+    private @Nullable Page open;
+
     private long done;
     private long nextSeq;
     private long keptBytes;
@@ -134,11 +138,16 @@ public final class Ledger {
     }
 
     void settle(Effect.Use outcome) {
-        if (pages.end() == nextSeq / PAGE_OUTCOMES) {
-            pages.add(new Page());
+        Page page = open;
+        if (page == null) {
+            page = new Page();
+            pages.add(page);
+            open = page;
         }
-        Page page = pageOf(nextSeq);
         int place = placeOf(nextSeq++);
+        if (place == PAGE_OUTCOMES - 1) {
+            open = null;
+        }
         page.numbers[2 * place] = outcome.step();
         page.numbers[2 * place + 1] = outcome.fingerprint();
         page.contents[place] = outcome.refusal() == null ? outcome.value() : outcome;
@@ -172,6 +181,7 @@ public final class Ledger {
         long firstPage = (done + 1) / PAGE_OUTCOMES;
         if (done + 1 == nextSeq) {
             pages.restart(firstPage);
+            open = null;
         } else {
             pages.dropBefore(firstPage);
         }

@@ -9,25 +9,25 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private static final int CHUNK_BYTES = 64 << 10;
 
-    private final @Nullable Lane[] lanes = new Lane[Frame.CHANNELS];
-    private final ArrayDeque<Lane> turns = new ArrayDeque<>();
+    private final @Nullable Backlog[] backlogs = new Backlog[Frame.CHANNELS];
+    private final ArrayDeque<Backlog> rotation = new ArrayDeque<>();
     private long waitingBytes;
 
-    private static final class Lane {
+    private static final class Backlog {
         final ArrayDeque<Frame> frames = new ArrayDeque<>();
         int sentOfFirst;
     }
 
     void add(Frame frame) {
-        Lane lane = lanes[frame.channel()];
-        if (lane == null) {
-            lane = new Lane();
-            lanes[frame.channel()] = lane;
+        Backlog backlog = backlogs[frame.channel()];
+        if (backlog == null) {
+            backlog = new Backlog();
+            backlogs[frame.channel()] = backlog;
         }
-        if (lane.frames.isEmpty()) {
-            turns.add(lane);
+        if (backlog.frames.isEmpty()) {
+            rotation.add(backlog);
         }
-        lane.frames.add(frame);
+        backlog.frames.add(frame);
         waitingBytes += Frame.CHUNK_HEADER_BYTES + frame.payload().size();
     }
 
@@ -38,32 +38,32 @@ final class Outbox {
 
     /** Moves as much as fits into the buffer, which has room for more than a header or for all that waits. */
     void fill(ByteBuf buffer) {
-        while (!turns.isEmpty() && buffer.writableBytes() >= Frame.CHUNK_HEADER_BYTES) {
-            Lane lane = turns.remove();
-            Frame frame = lane.frames.element();
+        while (!rotation.isEmpty() && buffer.writableBytes() >= Frame.CHUNK_HEADER_BYTES) {
+            Backlog backlog = rotation.remove();
+            Frame frame = backlog.frames.element();
             int room = Math.min(CHUNK_BYTES, buffer.writableBytes() - Frame.CHUNK_HEADER_BYTES);
-            int length = Math.min(room, frame.payload().size() - lane.sentOfFirst);
+            int length = Math.min(room, frame.payload().size() - backlog.sentOfFirst);
             buffer.writeByte(frame.channel()).writeInt(frame.payload().size()).writeInt(length);
             frame.payload()
-                    .substring(lane.sentOfFirst, lane.sentOfFirst + length)
+                    .substring(backlog.sentOfFirst, backlog.sentOfFirst + length)
                     .copyTo(buffer.internalNioBuffer(buffer.writerIndex(), length));
             buffer.writerIndex(buffer.writerIndex() + length);
-            lane.sentOfFirst += length;
+            backlog.sentOfFirst += length;
             waitingBytes -= length;
-            if (lane.sentOfFirst == frame.payload().size()) {
-                lane.frames.remove();
-                lane.sentOfFirst = 0;
+            if (backlog.sentOfFirst == frame.payload().size()) {
+                backlog.frames.remove();
+                backlog.sentOfFirst = 0;
                 waitingBytes -= Frame.CHUNK_HEADER_BYTES;
             }
-            if (!lane.frames.isEmpty()) {
-                turns.add(lane);
+            if (!backlog.frames.isEmpty()) {
+                rotation.add(backlog);
             }
         }
     }
 
     void clear() {
-        Arrays.fill(lanes, null);
-        turns.clear();
+        Arrays.fill(backlogs, null);
+        rotation.clear();
         waitingBytes = 0;
     }
 }

@@ -12,9 +12,6 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that serve clients, shared by gRPC and HTTP. */
 public final class Network implements AutoCloseable {
-    /** With more cores than this, clients get threads of their own. With fewer, waking one costs more than it gives. */
-    private static final int SHARED_LOOP_CORES = Integer.getInteger("shared", 2);
-
     private final ServerLoop loop;
     private final EventLoopGroup threads;
     private final ImmutableList<EventExecutor> each;
@@ -22,9 +19,7 @@ public final class Network implements AutoCloseable {
 
     public Network(ServerLoop loop) {
         this.loop = loop;
-        threads = Runtime.getRuntime().availableProcessors() <= SHARED_LOOP_CORES
-                ? loop
-                : Sockets.newThreads(new DefaultThreadFactory("tidelock-api"));
+        threads = loop.hasSpareCores() && !Boolean.getBoolean("shared") ? Sockets.newThreads(new DefaultThreadFactory("tidelock-api")) : loop;
         each = ImmutableList.copyOf(threads);
         liveness = new Liveness(loop.wakingClock());
     }

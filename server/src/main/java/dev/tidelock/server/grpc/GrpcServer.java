@@ -1,6 +1,7 @@
 package dev.tidelock.server.grpc;
 
 import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
@@ -16,6 +17,8 @@ import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.io.Closeable;
@@ -61,19 +64,28 @@ public final class GrpcServer implements Closeable {
             Gatekeeper gatekeeper,
             Ports ports,
             Relief relief,
+            Audience audience,
             AdminApi admin,
             Metrics metrics)
             throws IOException {
         var session = PortsGrpc.getSessionMethod();
         var budget = WaitingPuts.Budget.forHeap(Runtime.getRuntime().maxMemory());
         var buffers = new CallBuffers(Runtime.getRuntime().maxMemory(), metrics);
+        var roundTrips = new RoundTrips(audience);
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
                         session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
                                 .build(),
                         (call, headers) -> {
                             var stream = new PortStream(
-                                    call, ports, relief, metrics, new WaitingPuts(budget), buffers, network);
+                                    call,
+                                    ports,
+                                    relief,
+                                    metrics,
+                                    new WaitingPuts(budget),
+                                    buffers,
+                                    network,
+                                    roundTrips);
                             stream.start(() -> gatekeeper.admit(headers.get(AUTHORIZATION)));
                             return stream;
                         })
@@ -82,7 +94,11 @@ public final class GrpcServer implements Closeable {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
                 .bossEventLoopGroup(network.threads())
                 .workerEventLoopGroup(network.threads())
-                .channelType(network.channelType())
+                .channelFactory(() -> {
+                    ServerChannel listening = new ReflectiveChannelFactory<>(network.channelType()).newChannel();
+                    listening.pipeline().addLast(roundTrips);
+                    return listening;
+                })
                 .directExecutor()
                 .flowControlWindow(WINDOW_BYTES)
                 .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION)

@@ -48,6 +48,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final Metrics metrics;
     private final WaitingPuts waitingPuts;
     private final CallBuffers buffers;
+    private final RoundTrips roundTrips;
     private final EventExecutor thread;
     private final Liveness liveness;
     private final CallWatch watch = CallWatch.current();
@@ -60,6 +61,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private @Nullable ReaderRelief readerRelief;
     private @Nullable FeedSession feed;
     private @Nullable Future<?> heartbeat;
+    private Runnable leaveAudience = () -> {};
     private long strideBytes;
     private boolean reconnects;
     private boolean awaitingReader;
@@ -75,7 +77,9 @@ final class PortStream extends ServerCall.Listener<Request> {
             Metrics metrics,
             WaitingPuts waitingPuts,
             CallBuffers buffers,
-            Network network) {
+            Network network,
+            RoundTrips roundTrips) {
+        this.roundTrips = roundTrips;
         this.call = call;
         this.ports = ports;
         this.relief = relief;
@@ -182,6 +186,7 @@ final class PortStream extends ServerCall.Listener<Request> {
                     .setRedirect(ports.redirect(route.shard()))
                     .build());
         } else {
+            leaveAudience = roundTrips.join(call, admitted.connector(), route.shard());
             session.reportSuccessors();
             serve(session, first);
         }
@@ -344,6 +349,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void endSession(boolean closedByClient) {
         ending = true;
+        leaveAudience.run();
         waitingPuts.releaseUpTo(Long.MAX_VALUE);
         stopHeartbeat();
         if (feed != null) {

@@ -3,6 +3,7 @@ package dev.tidelock.server.relief;
 import dev.tidelock.client.proto.Feed;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.LocalCopy;
+import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Venue;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.PortClient;
@@ -15,12 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Has followers send heavy readers their items, so that a leader sends each only to its followers. Any thread. */
 public final class Relief {
-    /**
-     * The rate from which a reader is offered a feed. For measuring, 0 turns feeds off; the leader of a connector with
-     * four readers then sends three times the bytes. See journal/follower-delivery.md.
-     */
-    private static final long LEAST_BYTES_PER_SECOND = Long.getLong("tidelock.feeds.bytesPerSecond", 3 << 20);
-
     /** A leader sends a reader's items to the reader and to two followers. */
     private static final int COPIES_SENT = 3;
 
@@ -43,7 +38,7 @@ public final class Relief {
     /** On the leader, for a reader that accepts feeds. Null if they are off. */
     public @Nullable ReaderRelief relieve(
             int shard, String near, ScheduledExecutorService thread, Consumer<Response> reader) {
-        return LEAST_BYTES_PER_SECOND == 0 ? null : new Reservation(shard, near, thread, reader).relief;
+        return Output.HEAVY_READER_BYTES_PER_SECOND == 0 ? null : new Reservation(shard, near, thread, reader).relief;
     }
 
     /** On a follower. Null if it has no such copy, or would end up sending more than the leader that it relieves. */
@@ -77,7 +72,7 @@ public final class Relief {
             this.shard = shard;
             this.near = near;
             this.thread = thread;
-            relief = new ReaderRelief(this, LEAST_BYTES_PER_SECOND, reader);
+            relief = new ReaderRelief(this, Output.HEAVY_READER_BYTES_PER_SECOND, reader);
         }
 
         @Override

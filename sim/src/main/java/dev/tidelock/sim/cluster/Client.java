@@ -67,7 +67,7 @@ final class Client {
     }
 
     boolean isWaiting() {
-        return !unsettled.isEmpty() && main != null;
+        return !unsettled.isEmpty() && !isAway();
     }
 
     boolean isAway() {
@@ -93,7 +93,8 @@ final class Client {
     void vanish() {
         world.count("client vanishes");
         long awayMillis = List.of(0L, 300L, 3000L, 12_000L, 1_000_000L).get(random.nextInt(5));
-        awayUntilNanos = world.clock.nanos() + random.nextLong(1 + awayMillis * Clock.MILLISECOND);
+        awayUntilNanos =
+                Math.max(awayUntilNanos, world.clock.nanos() + random.nextLong(1 + awayMillis * Clock.MILLISECOND));
         List.copyOf(connections).forEach(connection -> drop(connection, random.nextLong(10 * THINK_NANOS), false));
     }
 

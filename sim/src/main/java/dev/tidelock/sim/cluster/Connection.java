@@ -75,17 +75,20 @@ final class Connection implements Caller {
             conflicts.add(seq);
         }
         ask(open -> {
-            Runnable counts = world.vigil.arrived(this, client.port.name(), call, timeoutNanos);
-            leader.afterNextRecord(() -> {
-                if (endedNanos == Long.MAX_VALUE) {
-                    counts.run();
-                }
-            });
+            Consumer<Boolean> counts = world.vigil.arrived(this, client.port.name(), call, timeoutNanos);
+            long deferredBefore = deferredRequests();
             open.done(done);
             if (item == null) {
                 open.take(seq, timeoutNanos);
             } else {
                 open.put(seq, item, timeoutNanos);
+            }
+            boolean deferred = deferredRequests() > deferredBefore;
+            afterNextRecord(() -> counts.accept(!deferred));
+            if (deferred) {
+                world.clock.after(
+                        Vigil.LONGEST_DEFERRAL_NANOS,
+                        () -> leader.input(_ -> afterNextRecord(() -> counts.accept(true))));
             }
             open.waited(seq, client.random.nextLong(Client.THINK_NANOS));
             if (conflicting) {
@@ -98,6 +101,18 @@ final class Connection implements Caller {
         ask(open -> {
             world.vigil.givenUp(this);
             open.cancel();
+        });
+    }
+
+    private long deferredRequests() {
+        return world.savesRequestsAt(client.port.name()) ? leader.counters().getOrDefault("deferred_requests", 0L) : 0;
+    }
+
+    private void afterNextRecord(Runnable work) {
+        leader.afterNextRecord(() -> {
+            if (endedNanos == Long.MAX_VALUE) {
+                work.run();
+            }
         });
     }
 

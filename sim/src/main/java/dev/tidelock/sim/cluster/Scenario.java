@@ -76,7 +76,15 @@ record Scenario(Connector connector, Plan plan) {
                     .boxed()
                     .collect(Collectors.toMap(hop -> hop < 8 ? "h[" + hop + "]" : hop == 8 ? "r" : "y", hop -> hop)));
 
+    /** Absences and takes on several shards, which must all hold at one instant. */
+    private static final Scenario BROADCAST = placed(
+            compile("(in, x, y, z) { lossy(in, x) lossy(in, y) sync(in, r) lossy(r, z) }"),
+            Map.of("in", 0, "x", 1, "y", 2, "r", 3, "z", 4));
+
     static Scenario draw(SplittableRandom random) {
+        if (random.nextInt(25) == 0) {
+            return BROADCAST;
+        }
         if (random.nextInt(10) == 0) {
             return STREAM;
         }

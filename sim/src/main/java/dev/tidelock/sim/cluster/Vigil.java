@@ -6,7 +6,6 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
-import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Outcome;
@@ -17,15 +16,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches requests at the ports that save them. From the first commit after it arrived, a request must be in the log
  * until it is settled, or its client has given a cause to withdraw it. It also notes how long each was sure to wait, so
- * that the history checker can hold a lossy or a priority to exactly that.
+ * that the history checker can hold a lossy or a priority to exactly that. A request that arrives while a round relies on its
+ * absence counts from whichever commit has it, which must be no later than the longest lease.
  */
 final class Vigil {
+    static final long LONGEST_DEFERRAL_NANOS = 3020 * Clock.MILLISECOND;
+
     private static final long LEASE_NANOS = 10_000 * Clock.MILLISECOND;
 
     private record Key(String client, long seq) {}
@@ -34,9 +37,12 @@ final class Vigil {
     private static final class Ask {
         final Connection connection;
         final long deadlineNanos;
+        final Call call;
         boolean givenUp;
+        boolean countsOnceSaved;
 
-        Ask(Connection connection, long deadlineNanos) {
+        Ask(Connection connection, Call call, long deadlineNanos) {
+            this.call = call;
             this.connection = connection;
             this.deadlineNanos = deadlineNanos;
         }
@@ -61,6 +67,13 @@ final class Vigil {
             this.port = port;
             this.call = call;
         }
+
+        void count(Ask ask, long nowNanos) {
+            asks.subList(0, asks.indexOf(ask)).clear();
+            ask.countsOnceSaved = false;
+            call = ask.call;
+            sinceNanos = Math.min(sinceNanos, nowNanos);
+        }
     }
 
     private final World world;
@@ -71,22 +84,26 @@ final class Vigil {
         this.world = world;
     }
 
-    /** The result is to be run once the leader's next record has committed, unless the session has ended by then. */
-    Runnable arrived(Connection connection, String port, Call call, long timeoutNanos) {
+    /**
+     * The result is to be called once the leader's next record has committed, unless the session has ended by then. It is
+     * told whether the request must be saved by now.
+     */
+    Consumer<Boolean> arrived(Connection connection, String port, Call call, long timeoutNanos) {
         Key key = new Key(call.client(), call.seq());
         if (!world.savesRequestsAt(port) || world.auditor.settlement(key.client, key.seq) != null) {
-            return () -> {};
+            return _ -> {};
         }
         Watch watch = open.computeIfAbsent(key, _ -> new Watch(port, call));
         Ask ask = new Ask(
-                connection, timeoutNanos == Session.NO_TIMEOUT ? Call.NEVER : world.clock.nanos() + timeoutNanos);
+                connection, call, timeoutNanos == Session.NO_TIMEOUT ? Call.NEVER : world.clock.nanos() + timeoutNanos);
         watch.asks.add(ask);
-        return () -> {
+        return due -> {
             review();
             if (watch.asks.contains(ask) && world.savesRequestsAt(port)) {
-                watch.asks.subList(0, watch.asks.indexOf(ask)).clear();
-                watch.call = call;
-                watch.sinceNanos = Math.min(watch.sinceNanos, world.clock.nanos());
+                ask.countsOnceSaved = true;
+                if (due) {
+                    watch.count(ask, world.clock.nanos());
+                }
                 review();
             }
         };
@@ -110,15 +127,11 @@ final class Vigil {
     /**
      * The history, for a checker that holds each answered call to have waited from when it was sent. It also has the
      * saved requests that completed while their clients were away.
-     *
-     * <p>A round binds some takes only after its reasons are held, so a step is held to the requests that were saved when
-     * its puts were sent.
      */
     List<Call> withExactWaits(List<Call> history) {
         List<Call> calls = new ArrayList<>(served.values());
         for (Call call : history) {
-            long firstSentNs = call.op() == Operation.PUT ? call.sentNs() : 0;
-            calls.add(retimed(call, firstSentNs, Call.NEVER, Outcome.UNKNOWN, null));
+            calls.add(retimed(call, call.sentNs(), Call.NEVER, Outcome.UNKNOWN, null));
             if (call.outcome() != Outcome.UNKNOWN && !served.containsKey(new Key(call.client(), call.seq()))) {
                 calls.add(retimed(call, call.answeredNs(), call.answeredNs(), call.outcome(), call.step()));
             }
@@ -143,10 +156,18 @@ final class Vigil {
                 break;
             }
         }
+        for (Ask ask : List.copyOf(watch.asks)) {
+            if (ask.countsOnceSaved && isSaved(key, watch.port, ask.call)) {
+                watch.count(ask, world.clock.nanos());
+            }
+        }
         Auditor.Settlement settlement = world.auditor.settlement(key.client, key.seq);
         if (watch.sinceNanos != Call.NEVER) {
             if (settlement == null) {
-                checkState(isSaved(key, watch), "%s is not in the log, though nothing has withdrawn it", key);
+                checkState(
+                        isSaved(key, watch.port, watch.call),
+                        "%s is not in the log, though nothing has withdrawn it",
+                        key);
             } else if (settlement.refusal() == null) {
                 noteServed(key, watch, settlement);
             }
@@ -172,10 +193,10 @@ final class Vigil {
                         Long.toHexString(settlement.step())));
     }
 
-    private boolean isSaved(Key key, Watch watch) {
-        return ledger(watch.port, key.client)
+    private boolean isSaved(Key key, String port, Call call) {
+        return ledger(port, key.client)
                 .map(ledger -> ledger.savedTerms(key.seq))
-                .filter(terms -> Objects.equals(terms.value(), watch.call.value()))
+                .filter(terms -> Objects.equals(terms.value(), call.value()))
                 .isPresent();
     }
 

@@ -1,5 +1,8 @@
 package dev.tidelock.sim.raft;
 
+import com.google.errorprone.annotations.FormatMethod;
+import org.jspecify.annotations.Nullable;
+
 /** What must hold in every run. */
 enum Invariant {
     /** No two copies send entries, or are told that they lead, in one term. */
@@ -27,7 +30,8 @@ enum Invariant {
     /** When faults stop, each group soon commits a new record, all members apply it, and every request has its answer. */
     PROGRESS;
 
-    void require(boolean holds, String format, Object... details) {
+    @FormatMethod
+    void require(boolean holds, String format, @Nullable Object... details) {
         if (!holds) {
             throw new AssertionError(this + ": " + format.formatted(details));
         }

@@ -30,12 +30,13 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Two heavy readers of one connector are fed by its followers, while servers fail and the connector changes. */
+/** Two heavy readers of one connector are fed by its followers, while servers fail and the connector changes and moves. */
 @Timeout(Witness.TEST_LIMIT)
 class FeedsTest {
     private static final int ITEM_BYTES = 32 << 10;
     private static final int ITEM_EVERY_MILLIS = 5;
     private static final int MOST_UNDELIVERED = 400;
+    private static final String AT_ONE_SITE = "[{nodes: '*', site: a}]";
 
     @AutoClose
     private final TestCluster cluster = TestCluster.startWithFaults(3);
@@ -54,7 +55,7 @@ class FeedsTest {
 
     @Test
     void eachItemArrivesOnceAndInOrderAndTheFollowersTakeOverAgain() throws Exception {
-        deploy(1_000);
+        deploy(1_000, AT_ONE_SITE);
         readers.add(new Reader(client.reader("hot/left", SessionOptions.named("left"))));
         readers.add(new Reader(client.reader("hot/right", SessionOptions.named("right"))));
         readers.forEach(reader -> reader.port.subscribe(reader));
@@ -78,12 +79,16 @@ class FeedsTest {
         cluster.restart();
 
         awaitFeeder();
-        deploy(2_000);
+        deploy(2_000, AT_ONE_SITE);
 
         awaitFeeder();
         cluster.kill(leader());
         awaitFlow();
         cluster.restart();
+
+        deploy(2_000, "[]");
+        cluster.cli().ok("move", "hot", "--to", "s1");
+        cluster.cli().ok("move", "hot", "--to", awaitFeeder());
 
         awaitFeeder();
         writing.cancel(false);
@@ -94,12 +99,12 @@ class FeedsTest {
         cluster.cli().run("take", "hot/left", "--timeout=500ms").exits(1);
     }
 
-    private void deploy(int spare) throws IOException {
+    private void deploy(int spare, String placement) throws IOException {
         Path file = Files.writeString(
                 cluster.directory().resolve("hot.treo"),
                 "import reo.fifo; hot(in, left, right, a, b) { fifo<1000>(in, left) fifo<1000>(in, right) fifo<" + spare
                         + ">(a, b) }");
-        Path rules = Files.writeString(cluster.directory().resolve("hot.yaml"), "[{nodes: '*', site: a}]");
+        Path rules = Files.writeString(cluster.directory().resolve("hot.yaml"), placement);
         cluster.cli().ok("deploy", file, "--placement", rules, "--yes", "--connect-timeout=2m");
     }
 

@@ -1,0 +1,44 @@
+package dev.tidelock.cluster.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.load.Usage;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SpeedsTest {
+    private static final Usage WELL = new Usage(2, 0.4, 0.1, 0.1, 0.02, 0);
+
+    private final Speeds speeds = new Speeds();
+
+    @Test
+    void aMachineIsSlowHoweverItLosesHalfItsTime() {
+        Usage crowdedOut = new Usage(2, 0.4, 0.1, 0.7, 0.02, 0);
+        Usage robbed = new Usage(2, 0.4, 0.1, 0.1, 0.5, 0);
+        Usage stopped = new Usage(2, 0.4, 0.1, 0.1, 0.02, 0.5);
+        for (Usage usage : List.of(crowdedOut, robbed, stopped)) {
+            assertThat(after(10, usage, WELL)).isBetween(0.4, 0.65);
+            assertThat(after(300, WELL, WELL)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aMachineThatIsOnlyBusyIsNot() {
+        assertThat(after(60, new Usage(2, 0.95, 0.3, 0.9, 0.02, 0), WELL)).isEqualTo(1);
+    }
+
+    @Test
+    void onePauseOrASlownessThatAllShareDoesNotCount() {
+        assertThat(after(1, new Usage(2, 0, 0, 0, 0, 1), WELL)).isEqualTo(1);
+        Usage overloaded = new Usage(32, 1, 0.3, 2, 0, 0.1);
+        assertThat(after(60, overloaded, overloaded)).isEqualTo(1);
+    }
+
+    private double after(int seconds, Usage one, Usage others) {
+        for (int second = 0; second < seconds; second++) {
+            speeds.note(Map.of("one", List.of(one), "two", List.of(others), "three", List.of(others)), 1);
+        }
+        return speeds.of("one");
+    }
+}
