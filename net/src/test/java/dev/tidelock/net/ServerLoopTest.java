@@ -76,7 +76,7 @@ class ServerLoopTest {
             assertThat(threadAfter(confined, work)).startsWith("loop");
             assertThat(threadAfter(free, work)).startsWith("strand");
 
-            Await.until(() -> threadAfter(free, () -> {}).startsWith("loop"));
+            Await.eventually(() -> assertThat(threadAfter(free, () -> {})).startsWith("loop"));
         }
     }
 
