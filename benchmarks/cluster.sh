@@ -7,7 +7,7 @@ port=${TIDELOCK_PORT:-7400}
 dir=$(mktemp -d)
 bench_pid=
 fault_seconds=12
-trap '[[ -z $bench_pid ]] || kill "$bench_pid"; "$tidelock" down --dir "$dir" >/dev/null 2>&1; rm -rf "$dir"' EXIT
+trap '[[ -z $bench_pid ]] || kill "$bench_pid" || true; "$tidelock" down --dir "$dir" >/dev/null 2>&1; rm -rf "$dir"' EXIT
 
 # Takes the options of `up`. Called again, it restarts the servers that are not running.
 start_cluster() {

@@ -17,6 +17,8 @@ is a closed loop, so its rate is 400 over that wait, and the same wait sets Quay
 A busy port always has a round in doubt, so a failover already waited for its decider. A pledge only widens that to the whole port, and
 to a second after the last round. A leader that stays in office knows what it voted for, so its timeouts are as they were.
 
+That second proved too long, and [pledges now end with their steps](parallel-commit.md).
+
 The price is a copy of each share in the decider's log, and a second version of the stored record. Buffers, cells, reasons and lossy
 sinks are left out: the decider does not know a lossy sink's effect, and the others were not needed.
 

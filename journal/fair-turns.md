@@ -54,6 +54,9 @@ holds too.
 | 7d5ab8c | 288 | 11 of 20 | 16,951 |
 | With bounded holds and turns, at nine times the machine's load | 590 | 0 of 15 | 0 |
 
+Later, one cluster at 3b0fe9f was offered 300, 1,000 and 4,000 in turn, and completed 296, 876 and 734. No round was aborted, no link lost
+and no leader changed. The machine was too busy to tell whether the last drop is real.
+
 ## Links
 
 A link asks its host about a peer once three heartbeats have gone unanswered, and the host asks the servers' one failure detector. Heartbeats

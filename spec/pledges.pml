@@ -43,6 +43,7 @@ byte current;
 bit recovering[LEADERS];
 bit unsavedPledge[LEADERS];
 bit unsavedRefusal[LEADERS];
+bit pledgedAgain;
 
 /* A round at its coordinator. DECIDED is a commit that is only in the leader's memory. */
 mtype:Phase = { OPEN, ABORTED, DECIDED, KEPT, SETTLED };
@@ -149,8 +150,12 @@ end:
         isServing && phase[round] == OPEN && round > port.mark && port.held == NONE &&
         port.position == operationOf[round] ->
         port.mark = round;
-        port.held = round;
-        earlyVoteMessages[round] = earlyVoteMessages[round] | (mayVoteEarly(round) -> 1 << leader : 0)
+        port.held = round
+    }
+    /* The pledge may be saved after the share was prepared, and still before the share is. */
+    :: d_step {
+        port.held == round && phase[round] == OPEN && !((earlyVoteMessages[round] >> leader) & 1) && mayVoteEarly(round) ->
+        earlyVoteMessages[round] = earlyVoteMessages[round] | (1 << leader)
     }
     :: d_step { port.held == round && isSaved && phase[round] == OPEN && !voteMessage[round] -> voteMessage[round] = 1 }
     :: d_step {
@@ -182,13 +187,16 @@ inline applyCopies(answer) {
     recovering[leader] = 0
 }
 
-/* A leader may pledge, and end a pledge, at any time. It starts pledges afresh at most once for each coordinator's term. */
+/* A leader may pledge, and end a pledge, at any time. It pledges once for each coordinator's term, and one
+   leader once more. An end that is undone within its record is no move. */
 proctype Leader(byte leader) {
     byte lastPledge;
 end:
     do
     :: d_step {
-        leader <= current && !recovering[leader] && lastPledge < coordinatorTerm ->
+        leader <= current && !recovering[leader] &&
+        (lastPledge < coordinatorTerm || (leader == 0 && port.pledge == NONE && !pledgedAgain)) ->
+        pledgedAgain = pledgedAgain || lastPledge == coordinatorTerm;
         lastPledge = coordinatorTerm;
         port.pledge = coordinatorTerm;
         unsavedPledge[leader] = 1

@@ -26,6 +26,7 @@ final class Effort {
         }
     }
 
+    /** An item counts even if it is parsed already, since a simulation must not depend on what the collector has kept. */
     void read(int bytes) {
         spend(bytes / BYTES_READ_PER_UNIT);
     }

@@ -17,7 +17,7 @@ record Equality(Path left, Path right) {
     record Path(int variable, List<String> fields) {
         @Nullable
         Object in(Value item, Effort effort) throws IOException {
-            Items.announce(item, effort);
+            effort.read(item.size());
             Object content = fields.isEmpty() ? Items.tree(item) : Items.field(item, fields.getFirst());
             for (int depth = 1; depth < fields.size(); depth++) {
                 content = content instanceof Map<?, ?> map ? map.get(fields.get(depth)) : null;

@@ -43,7 +43,7 @@ final class Expression {
     }
 
     boolean holds(Effort effort, Value item) throws ExpressionException {
-        Items.announce(item, effort);
+        effort.read(item.size());
         try {
             Boolean truth = shortCut == null ? null : shortCut.apply(item);
             if (truth != null) {
@@ -72,7 +72,7 @@ final class Expression {
         try {
             Map<String, Object> bindings = Maps.newHashMapWithExpectedSize(arguments.length);
             for (int i = 0; i < arguments.length; i++) {
-                Items.announce(arguments[i], effort);
+                effort.read(arguments[i].size());
                 bindings.put(variables.get(i), Items.tree(arguments[i]));
             }
             Object result = meter.run(program, bindings);

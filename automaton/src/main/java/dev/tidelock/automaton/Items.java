@@ -54,13 +54,6 @@ final class Items {
 
     private Items() {}
 
-    /** Charges for the parsing that may follow. */
-    static void announce(Value item, Effort effort) {
-        if (item.decoded() == null || (item.decoded() instanceof WeakReference<?> kept && kept.refersTo(null))) {
-            effort.read(item.size());
-        }
-    }
-
     static Object tree(Value item) throws IOException {
         Object tree = item.decoded() instanceof WeakReference<?> kept ? kept.get() : null;
         if (tree == null) {

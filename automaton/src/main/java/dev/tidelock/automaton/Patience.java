@@ -5,7 +5,7 @@ package dev.tidelock.automaton;
 public interface Patience {
     Patience ENDLESS = _ -> false;
 
-    /** @param aheadNanos a rough guess of how long the call may go on before it asks again */
+    /** Whether the call must end. If not, it may go on for roughly {@code aheadNanos} before it asks again. */
     boolean runsOut(long aheadNanos);
 
     /** Ends a call whose patience has run out. It is an error because the CEL library absorbs exceptions. */

@@ -60,7 +60,8 @@ class ArchitectureTest {
             "java\\.security\\.SecureRandom\\..*",
             "java\\.time\\.((Clock|InstantSource)\\..*|\\w+\\.now)",
             "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
-            "(java\\.net|java\\.nio\\.file|java\\.nio\\.channels|io\\.netty|io\\.grpc)\\..*",
+            "java\\.net\\.(?!URL(En|De)coder\\.).*",
+            "(java\\.nio\\.file|java\\.nio\\.channels|io\\.netty|io\\.grpc)\\..*",
             "com\\.google\\.common\\.base\\.(Stopwatch|Ticker)\\..*"));
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()

@@ -48,9 +48,9 @@ public interface Leadership {
     Runnable onEnd(Runnable action);
 
     /**
-     * Tells the listener, on any thread, of each server that may soon take over.
+     * Tells the listener, on any thread, of each server that may soon take over the connector here.
      *
      * @return what withdraws the listener
      */
-    Runnable onSuccessor(Consumer<Server> listener);
+    Runnable onSuccessor(String connector, Consumer<Server> listener);
 }

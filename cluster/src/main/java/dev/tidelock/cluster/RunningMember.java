@@ -68,8 +68,11 @@ final class RunningMember implements Member {
                 new TransportOptions(
                         view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
         pieces.register(transport::close);
-        Replication replication =
-                Replication.start(transport, folder.groups(), config.timing().replication());
+        Replication replication = Replication.start(
+                transport,
+                folder.groups(),
+                config.timing().replication(),
+                () -> view.get().nearest(self));
         pieces.register(replication::close);
         calls = new Calls(transport);
         pieces.register(calls::close);
@@ -90,8 +93,9 @@ final class RunningMember implements Member {
         controller.serve();
         warmUps.serve();
         admin.serve(copies);
-        new Orders(copies).serve(calls);
-        new MoveOrders(copies, warmUps, view, leaders).serve(calls);
+        Orders orders = new Orders(copies, leaderCalls);
+        orders.serve(calls);
+        new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
         meter = new Meter(copies, view, tally);
         meter.serve(calls);
         new Queries(copies).serve(calls);

@@ -12,6 +12,11 @@ public final class Value {
     /** The JSON {@code null}, which is an item like any other. An empty cell is Java's {@code null}. */
     public static final Value NULL = json("null");
 
+    static {
+        // Every spout in the process gives this one object.
+        NULL.markShared();
+    }
+
     /** This object, its {@link ByteString} and the header of its array. */
     private static final int OVERHEAD_BYTES = 64;
 

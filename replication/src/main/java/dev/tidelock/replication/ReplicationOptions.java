@@ -6,6 +6,5 @@ package dev.tidelock.replication;
  * @param snapshotAfterBytes how much log triggers a snapshot; more is allowed when the snapshots themselves are large
  */
 public record ReplicationOptions(long snapshotAfterBytes) {
-    public static final ReplicationOptions DEFAULT =
-            new ReplicationOptions(128L << 20);
+    public static final ReplicationOptions DEFAULT = new ReplicationOptions(128L << 20);
 }

@@ -5,6 +5,7 @@ import static dev.tidelock.net.Await.eventually;
 import static dev.tidelock.net.Await.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.net.Await;
 import dev.tidelock.replication.GroupStatus.Role;
 import java.io.IOException;
 import java.time.Duration;
@@ -170,5 +171,50 @@ class RestartGateTest extends ClusterTest {
         assertThat(cluster.leader().group().changeMembers(List.of("c", "d", "e")))
                 .succeedsWithin(PATIENCE);
         cluster.assertAllAgree();
+    }
+
+    @Test
+    void aPlannedRestartNeedsOnlyOneOtherCopy() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.commit(10);
+        cluster.assertAllAgree();
+        cluster.kill("c");
+        for (String id : List.of("a", "b", "a")) {
+            cluster.commit(10);
+            cluster.stop(id);
+            cluster.start(id);
+        }
+        cluster.commit(10);
+        cluster.assertAllAgree();
+    }
+
+    @Test
+    void aWitnessLetsACrashedCopyReturnWithoutTheThirdEvenOnAnEmptyDisk() throws IOException {
+        pairAAndB();
+        cluster.kill("b");
+        cluster.wipe("b");
+        cluster.start("b");
+        cluster.commit(10);
+        cluster.proxy.heal();
+        cluster.assertAllAgree();
+    }
+
+    @Test
+    void aWitnessFreesACopyWhosePartnerHasDied() throws IOException {
+        pairAAndB();
+        cluster.kill("b");
+        cluster.proxy.heal();
+        cluster.commit(10);
+        cluster.assertAllAgree();
+    }
+
+    private void pairAAndB() throws IOException {
+        cluster.startWitness("w");
+        cluster.start("a", "b", "c");
+        cluster.commit(10);
+        cluster.assertAllAgree();
+        cluster.proxy.isolate("c");
+        cluster.commit(10);
+        Await.throughout(Duration.ofSeconds(3), () -> cluster.commit(1));
     }
 }

@@ -47,6 +47,7 @@ final class TestCluster implements AutoCloseable {
     private final ReplicationOptions options;
     private final Map<String, Server> running = new ConcurrentSkipListMap<>();
     private final Map<String, ServerLoop> loops = new HashMap<>();
+    private final Map<String, Transport> witnesses = new ConcurrentSkipListMap<>();
     private long nextNumber;
     private volatile String muted = "";
 
@@ -71,20 +72,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     Server start(String id, List<String> members) throws IOException {
-        var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        var transport = Transport.start(
-                loops.computeIfAbsent(id, _ -> ServerLoop.start()),
-                new TransportOptions("test", id, listen, null, null, proxy.address()));
-        proxy.name(transport.address(), id);
-        for (Server other : running.values()) {
-            other.transport().setAddress(id, transport.address());
-            transport.setAddress(other.id(), other.transport().address());
-        }
-        var replication = new Replicas(
-                Surroundings.real(
-                        MutedTransport.of(transport, () -> id.equals(muted)), disks.getOrDefault(id, Disk.LOCAL)),
-                root.resolve(id),
-                options);
+        Transport transport = connect(id);
+        Replication replication = replicate(transport);
         var ledger = new Ledger();
         var server = new Server(
                 id,
@@ -94,6 +83,38 @@ final class TestCluster implements AutoCloseable {
                 ledger);
         running.put(id, server);
         return server;
+    }
+
+    private Transport connect(String id) throws IOException {
+        var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        var transport = Transport.start(
+                loops.computeIfAbsent(id, _ -> ServerLoop.start()),
+                new TransportOptions("test", id, listen, null, null, proxy.address()));
+        proxy.name(transport.address(), id);
+        Stream.concat(running.values().stream().map(Server::transport), witnesses.values().stream())
+                .forEach(other -> {
+                    other.setAddress(id, transport.address());
+                    transport.setAddress(other.serverId(), other.address());
+                });
+        return transport;
+    }
+
+    private Replication replicate(Transport transport) throws IOException {
+        String id = transport.serverId();
+        return new Replicas(
+                Surroundings.real(
+                        MutedTransport.of(transport, () -> id.equals(muted)),
+                        disks.getOrDefault(id, Disk.LOCAL),
+                        () -> List.copyOf(witnesses.keySet())),
+                root.resolve(id),
+                options);
+    }
+
+    /** Starts a server that has no copy. */
+    void startWitness(String id) throws IOException {
+        Transport transport = connect(id);
+        var _ = replicate(transport);
+        witnesses.put(id, transport);
     }
 
     /** Cuts them off first, so that they say no farewell. */

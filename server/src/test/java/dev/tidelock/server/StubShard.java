@@ -130,7 +130,7 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
-    public Runnable onSuccessor(Consumer<Server> listener) {
+    public Runnable onSuccessor(String connector, Consumer<Server> listener) {
         CompletableFuture<Void> waiting = successor.thenAccept(listener);
         return () -> waiting.cancel(false);
     }

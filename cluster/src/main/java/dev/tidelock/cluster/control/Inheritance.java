@@ -6,6 +6,7 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.shard.Orders.Consignment;
 import dev.tidelock.compiler.Succession;
 import dev.tidelock.compiler.Succession.Holder;
 import dev.tidelock.compiler.Succession.Match;
@@ -39,9 +40,6 @@ final class Inheritance {
 
     /** A stock, and the shard that has it. */
     record Found(int shard, Stock stock) {}
-
-    /** What one old shard sends to one new part at a stretch. */
-    record Consignment(int source, List<Move> moves) {}
 
     private record Target(int shard, int end) {}
 

@@ -17,7 +17,9 @@ import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.model.Part;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Gives the orders of one stage of a move, and returns the next stage. The two shards hand the part over by themselves,
@@ -63,10 +65,19 @@ final class Relocation {
         locate(others(), place, to);
         var send = new MoveOrders.Send(target(from), to);
         boolean busy = order(from, MoveOrders.ANNOUNCE, send);
-        List<Part> nearby = parts.stream()
-                .filter(planned -> planned.shard() == part.shard() || sharesRegion(planned, part))
-                .toList();
-        leaders.call(to, MoveOrders.WARM, new MoveOrders.Warm(to, nearby, busy), WARMING_PATIENCE);
+        Set<Integer> near = layout.parts().stream()
+                .filter(other -> place.neighbours().contains(other.shard()))
+                .map(Layout.PartPlace::origin)
+                .collect(Collectors.toSet());
+        List<Part> neighbours =
+                parts.stream().filter(planned -> near.contains(planned.shard())).toList();
+        calls.all(
+                List.of(from, to),
+                shard -> leaders.call(
+                        shard,
+                        MoveOrders.WARM,
+                        new MoveOrders.Warm(shard, part, neighbours, busy && shard == to),
+                        WARMING_PATIENCE));
         Deadline deadline = Deadline.after(COPYING_PATIENCE);
         while (true) {
             MoveOrders.Progress progress = order(from, MoveOrders.SEND, send);
@@ -109,12 +120,6 @@ final class Relocation {
 
     private Deployment arrived() {
         return deployment.moving(Stage.SETTLING, layout.moved(from, to));
-    }
-
-    private static boolean sharesRegion(Part one, Part other) {
-        return one.fragments().stream()
-                .filter(fragment -> !fragment.cuts().isEmpty())
-                .anyMatch(fragment -> other.fragments().stream().anyMatch(peer -> peer.region() == fragment.region()));
     }
 
     private List<Integer> others() {

@@ -14,7 +14,6 @@ import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
-import dev.tidelock.cluster.shard.Rehearsal;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import java.time.Duration;
@@ -35,6 +34,7 @@ final class Rollout {
     private static final Logger LOG = LoggerFactory.getLogger(Rollout.class);
     private static final Duration ORDER_PATIENCE = Duration.ofSeconds(10);
 
+    private static final Duration FILL_PATIENCE = Duration.ofMinutes(5);
     /** The connector stands still meanwhile, so one that does not drain is let go again. */
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
@@ -241,9 +241,18 @@ final class Rollout {
             refusal = e;
             return new Deployment(name, Stage.ABANDONING, layout, before);
         }
-        calls.all(
-                after.plan().parts(),
-                part -> new Carrier(leaders, target(layout, part.shard()), part).install(inheritance, source.id()));
+        calls.all(after.plan().parts(), part -> {
+            int shard = part.shard();
+            var order = new Orders.Install(
+                    target(layout, shard), part, source.id(), inheritance.consignments(shard), inheritance.heirs());
+            Duration patience = order.consignments().isEmpty() ? ORDER_PATIENCE : FILL_PATIENCE;
+            String obstacle =
+                    leaders.call(shard, Orders.INSTALL, order, patience).hindrance();
+            if (obstacle != null) {
+                throw Waiting.unavailable(obstacle);
+            }
+            return true;
+        });
         return before == null ? deployment.at(Stage.RUNNING) : new Deployment(name, Stage.RETIRING, layout, before);
     }
 

@@ -12,7 +12,6 @@ import dev.tidelock.replication.Appender;
 import io.netty.util.concurrent.Ticker;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -54,7 +53,7 @@ public final class EngineHost implements Leadership {
     private final Runnable work = this::work;
     private final Inbox inbox = new Inbox();
     private final EndActions endActions = new EndActions();
-    private final Set<Consumer<Server>> successorListeners = ConcurrentHashMap.newKeySet();
+    private final Map<Consumer<Server>, String> successorListeners = new ConcurrentHashMap<>();
     private volatile boolean ended;
     private volatile boolean wakeOnInput = true;
     private volatile boolean relayDue;
@@ -218,13 +217,21 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
-    public Runnable onSuccessor(Consumer<Server> listener) {
-        successorListeners.add(listener);
+    public Runnable onSuccessor(String connector, Consumer<Server> listener) {
+        successorListeners.put(listener, connector);
         return () -> successorListeners.remove(listener);
     }
 
     void announceSuccessor(Server successor) {
-        successorListeners.forEach(listener -> listener.accept(successor));
+        successorListeners.keySet().forEach(listener -> listener.accept(successor));
+    }
+
+    void announceSuccessor(String connector, Server successor) {
+        successorListeners.forEach((listener, heeded) -> {
+            if (heeded.equals(connector)) {
+                listener.accept(successor);
+            }
+        });
     }
 
     private void wake() {

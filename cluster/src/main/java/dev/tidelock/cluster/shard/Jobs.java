@@ -67,6 +67,7 @@ final class Jobs {
             endNanos = EngineHost.nowNanos() + SLICE_NANOS;
         }
 
+        @SuppressWarnings("ThreadPriorityCheck") // Only this makes a busy virtual thread give up its carrier.
         void makeWay() {
             if (EngineHost.nowNanos() >= endNanos) {
                 end();

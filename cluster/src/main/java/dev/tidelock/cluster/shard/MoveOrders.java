@@ -21,12 +21,11 @@ public final class MoveOrders {
     public record Send(Target target, int to) {}
 
     /**
-     * For the target.
+     * For both ends.
      *
-     * @param parts the one that comes, and those that may offer it their rules
-     * @param busy whether the source is under load
+     * @param loadComes whether this is the target, and the source is under load
      */
-    public record Warm(int shard, List<Part> parts, boolean busy) {}
+    public record Warm(int shard, Part part, List<Part> neighbours, boolean loadComes) {}
 
     /** How far a part has got. */
     public enum Progress {
@@ -55,9 +54,9 @@ public final class MoveOrders {
     private final CatalogView view;
     private final Leaders leaders;
 
-    public MoveOrders(Copies copies, WarmUps warmUps, CatalogView view, Leaders leaders) {
+    public MoveOrders(Copies copies, Orders orders, WarmUps warmUps, CatalogView view, Leaders leaders) {
         this.copies = copies;
-        this.orders = new Orders(copies);
+        this.orders = orders;
         this.warmUps = warmUps;
         this.view = view;
         this.leaders = leaders;
@@ -110,19 +109,18 @@ public final class MoveOrders {
         String leader = leaders.bestGuess(order.to());
         Server next = leader == null ? null : view.get().server(leader);
         if (next != null) {
-            copies.requireHost(shard).announceSuccessor(next);
+            copies.requireHost(shard).announceSuccessor(order.target().connector(), next);
         }
         Copy copy = copies.get(shard);
         return copy != null && WarmUps.isBusy(copy);
     }
 
-    /** Compiles the expressions, and on a cold server the engine too, which the pause would otherwise wait for. */
+    /** A server that has never been busy first has its engine compiled. */
     private boolean warm(Warm order) {
         copies.requireHost(order.shard());
-        if (order.busy()) {
+        if (order.loadComes()) {
             warmUps.drillIfCold();
         }
-        order.parts().forEach(Rehearsal::requireInstallable);
-        return true;
+        return TrialMove.run(order.part(), order.neighbours());
     }
 }

@@ -1,13 +1,17 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
-import dev.tidelock.engine.Delivery;
+import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.Part;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the catalog's leader tells a shard's leader to do to a part. Each order is answered once it is saved. */
 public final class Orders {
@@ -18,11 +22,20 @@ public final class Orders {
      */
     public record Target(int shard, String connector, long deployment, long stamp) {}
 
-    /** Brings a new part, or more of its contents. */
-    public record Install(Target target, Delivery delivery) {}
+    /** What one old shard sends to one new part at a stretch. */
+    public record Consignment(int source, List<Move> moves) {}
 
-    public static final Method<Install, Delivery.Receipt> INSTALL =
-            new Method<>("install", Install.class, Delivery.Receipt.class);
+    /**
+     * Brings a new part, which fetches its contents from the shards of the deployment {@code forebear}.
+     *
+     * @param heirs how many new parts are fetching at once
+     */
+    public record Install(Target target, Part part, long forebear, List<Consignment> consignments, int heirs) {}
+
+    /** The hindrance is null once the part runs. */
+    public record Installed(@Nullable String hindrance) {}
+
+    public static final Method<Install, Installed> INSTALL = new Method<>("install", Install.class, Installed.class);
 
     /** Answers whether the part was frozen and drained already. */
     public static final Method<Target, Boolean> FREEZE = new Method<>("freeze", Target.class, Boolean.class);
@@ -34,15 +47,16 @@ public final class Orders {
 
     private final Copies copies;
 
-    public Orders(Copies copies) {
+    private final LeaderCalls leaders;
+
+    public Orders(Copies copies, LeaderCalls leaders) {
+        this.leaders = leaders;
         this.copies = copies;
     }
 
     public void serve(Calls calls) {
         new Exports(copies).serve(calls);
-        calls.serve(
-                INSTALL,
-                order -> obey(order.target(), (admin, done) -> admin.install(order.delivery(), done::complete)));
+        calls.serve(INSTALL, this::install);
         calls.serve(
                 FREEZE,
                 target -> obey(target, (admin, done) -> {
@@ -64,6 +78,17 @@ public final class Orders {
         calls.serve(
                 REMOVE,
                 target -> obey(target, (admin, done) -> admin.remove(target.deployment(), () -> done.complete(true))));
+    }
+
+    /** A hindrance is an answer, or the caller would repeat the order for as long as it would wait for a large part. */
+    private Installed install(Install order) {
+        copies.requireHost(order.target().shard());
+        try {
+            new Carrier(leaders, this, order).install();
+            return new Installed(null);
+        } catch (ClusterException e) {
+            return new Installed(e.getMessage());
+        }
     }
 
     <T> T obey(Target target, BiConsumer<Admin, CompletableFuture<T>> order) {

@@ -17,7 +17,7 @@ final class Pacing {
     /** Up to this many, it has none while no record is outstanding. Frames do not count, as they are batches already. */
     private static final double QUIET_INPUTS_PER_SECOND = 1_000;
 
-    private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("gap", 2));
+    private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final double RATE_WINDOW_SECONDS = 0.05;
 
     private final DoubleSupplier pressureGauge;
@@ -35,12 +35,13 @@ final class Pacing {
     void received(long nowNanos, int inputs) {
         double decay = Math.exp((turnAtNanos - nowNanos) / 1e9 / RATE_WINDOW_SECONDS);
         inputsPerSecond = inputsPerSecond * decay + inputs / RATE_WINDOW_SECONDS;
+        worked *= Math.exp((turnAtNanos - nowNanos) / 5e8);
         turnAtNanos = nowNanos;
     }
 
     void logged(long nowNanos) {
         recordAtNanos = nowNanos;
-        pressure = pressureGauge.getAsDouble();
+        pressure = Math.max(pressureGauge.getAsDouble(), strain());
     }
 
     void committed(long tookNanos) {
@@ -74,6 +75,11 @@ final class Pacing {
 
     private long leastGapNanos() {
         double busy = (inputsPerSecond - QUIET_INPUTS_PER_SECOND) / (BUSY_INPUTS_PER_SECOND - QUIET_INPUTS_PER_SECOND);
-        return (long) (Math.clamp(busy, 0, 1) * BUSY_GAP_NANOS);
+        return (long) (Math.clamp(busy, 0, 1) * (BUSY_GAP_NANOS + strain() * EXTRA));
     }
+    static final long EXTRA = Integer.getInteger("extra", 5) * 1000000L;
+    static final int FROM = Integer.getInteger("from", 20);
+    double worked;
+    void worked(long nanos) { worked += nanos / 5e8; }
+    double strain() { return Math.clamp((worked - FROM / 100.0) / 0.3, 0, 1); }
 }

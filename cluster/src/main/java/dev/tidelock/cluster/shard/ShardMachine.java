@@ -36,7 +36,7 @@ final class ShardMachine implements StateMachine {
 
     /** Hears of this copy's terms as leader, on the apply thread. */
     interface Leading {
-        /** @param records gives what to append for each turn, in their order. Any thread may call it. */
+        /** Any thread may call {@code records}, which gives what to append for each turn, in their order. */
         void began(long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records);
 
         void ended();
@@ -194,6 +194,7 @@ final class ShardMachine implements StateMachine {
         return state;
     }
 
+    @SuppressWarnings("ReferenceEquality") // The very array that this copy appended.
     private void applyEngineRecord(ByteBuffer record) {
         Turn own = ownTurns.poll();
         if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {

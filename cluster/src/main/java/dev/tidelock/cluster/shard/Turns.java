@@ -117,6 +117,7 @@ final class Turns {
         }
         stirred = runAll(afterBatch);
         tally.turnNanos.add(nowNanos() - began);
+        pacing.worked(nowNanos() - began);
     }
 
     /** Passes messages on between two whole turns, so that the gap between records delays nothing else. */
@@ -126,6 +127,7 @@ final class Turns {
         sendFrames(engine.fire(nowNanos()));
         stirred |= runAll(afterBatch);
         tally.turnNanos.add(nowNanos() - began);
+        pacing.worked(nowNanos() - began);
     }
 
     /** See {@link Engine#pass}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.control.Inheritance.Found;
+import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.engine.Move;
@@ -49,7 +50,7 @@ final class Bequest {
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);
-            for (Inheritance.Consignment consignment : inheritance.consignments(part.shard())) {
+            for (Orders.Consignment consignment : inheritance.consignments(part.shard())) {
                 for (Move move : consignment.moves()) {
                     assertThat(shards.get(move.name())).isEqualTo(consignment.source());
                     End end = ends.get(move.end());

@@ -97,11 +97,16 @@ final class Participant {
         region.part.write(share.record);
         inDoubt.put(round, share);
         ask.schedule();
-        if (pledges.admit(round, share.record.route(), share.holds)) {
+        Runnable earlyVote = () -> {
             context.count(Counter.EARLY_VOTES);
             vote(share, prefix, region.part.self.term(), votesLast);
-        } else {
-            context.afterCommit(() -> vote(share, prefix, 0, votesLast));
+        };
+        if (!pledges.voteEarly(round, share.record.route(), share.holds, earlyVote)) {
+            context.afterCommit(() -> {
+                if (!share.voted) {
+                    vote(share, prefix, 0, votesLast);
+                }
+            });
         }
     }
 
@@ -245,6 +250,7 @@ final class Participant {
             }
             hold.end().release(hold, happened);
         }
+        pledges.release(share.holds);
         region.part.noteActivity();
         acknowledge(round, share.prefix, routeBack);
         if (share.inherited) {

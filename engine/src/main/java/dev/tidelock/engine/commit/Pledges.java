@@ -1,6 +1,7 @@
 package dev.tidelock.engine.commit;
 
 import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.store.Effect;
@@ -8,17 +9,21 @@ import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import dev.tidelock.model.End;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Lets a fragment vote before its share is saved, which takes its commit off a round's path. A port that a coordinator keeps
+ * Lets a fragment vote before its share is saved, which takes its commit off a round's path. A port that a coordinator is
  * using is pledged to that coordinator's term, in the log. The coordinator then saves a copy of each share that it commits on an
  * early vote, and a later leader of this shard must get those back, by {@link PledgeRecovery}, before it uses the port.
+ *
+ * <p>So a pledge lasts only while a step is under way: while a round holds the port, which makes a later leader wait for that
+ * coordinator anyway, or while a put is on its way to the coordinator that took the one before.
  */
 final class Pledges {
     /** A stalled log must not leave the coordinator with more copies than one message can bring back. */
@@ -26,51 +31,124 @@ final class Pledges {
 
     private static final int BYTES_PER_HOLD = 64;
 
-    /** A pledge ends after a whole period without a round, since a failover would wait for its coordinator. */
-    private static final long PERIOD_MILLIS = 500;
+    /** A put that no round has asked for after one to two such periods is not in a step. */
+    private static final long PUT_PERIOD_MILLIS = 25;
+
+    /** One port's pledge to one coordinator's term, which may end and be made again. */
+    private final class Pledge {
+        final PortEnd port;
+        final Chain chain;
+        Effect.Pledge effect;
+
+        /** The record since which the log has had it without a break. */
+        long sinceRecord;
+
+        long endedInRecord;
+
+        /** Whether it began to wait for a put's round in this period. */
+        boolean fresh;
+
+        Pledge(PortEnd port, Effect.Pledge effect) {
+            this.port = port;
+            this.chain = Chain.of(effect.round());
+            this.effect = effect;
+        }
+
+        /** Whether a later leader could apply a copy of a share to the port, as the log has it now. */
+        boolean isSaved() {
+            return standing.contains(this) && context.isSaved(sinceRecord) && region.part.isSaved(port.store.index());
+        }
+
+        void make() {
+            if (standing.add(this)) {
+                region.part.write(effect);
+                if (endedInRecord != context.openRecord()) {
+                    sinceRecord = context.openRecord();
+                    context.afterCommit(recheck::schedule);
+                }
+                review.schedule();
+            }
+        }
+
+        void expectRound() {
+            fresh |= !standing.contains(this);
+            make();
+        }
+
+        boolean hasRound() {
+            return port.isHeld() && chain.equals(port.owner);
+        }
+
+        /** Its end follows its shares in the log, so it needs nobody's consent. */
+        void end() {
+            if (standing.remove(this)) {
+                endedInRecord = context.openRecord();
+                region.part.write(new Effect.Unpledge(port.store.index()));
+            }
+        }
+    }
+
+    /** A vote that waits for its pledges, which may be saved sooner than its share. */
+    private record PendingVote(List<Pledge> pledges, long record, Runnable vote) {}
 
     private final Region region;
     private final Context context;
-    private final Map<PortEnd, Chain> pledged = new LinkedHashMap<>();
-    private final Set<PortEnd> usedThisPeriod = new HashSet<>();
+    private final Map<LiveEnd, Pledge> latest = new HashMap<>(0);
+    private final Set<Pledge> standing = new LinkedHashSet<>(0);
+    private final List<PendingVote> pending = new ArrayList<>(0);
     private final Chore review;
+    private final Chore recheck;
     private long unsavedBytes;
 
     Pledges(Region region) {
         this.region = region;
         this.context = region.context;
-        this.review = new Chore(context.timers.afterMillis(PERIOD_MILLIS), this::endIdle);
+        this.review = new Chore(context.timers.afterMillis(PUT_PERIOD_MILLIS), this::review);
+        this.recheck = new Chore(context.reporting::add, () -> pending.removeIf(this::tryToVote));
     }
 
-    /** Returns whether the vote on a share that has just been written may go at once. Pledges its ports if need be. */
-    boolean admit(RoundId round, List<Integer> route, List<Hold> holds) {
-        if (!holds.stream().allMatch(Pledges::isKnownToCoordinator)) {
+    /**
+     * Pledges the ports of a share that has just been written, and runs the vote if it may go before the share is saved.
+     * Returns whether it has gone at once.
+     */
+    boolean voteEarly(RoundId round, List<Integer> route, List<Hold> holds, Runnable vote) {
+        if (unsavedBytes >= UNSAVED_BYTES || !holds.stream().allMatch(Pledges::isKnownToCoordinator)) {
             return false;
         }
-        Chain chain = Chain.of(round);
-        boolean early = unsavedBytes < UNSAVED_BYTES;
+        List<Pledge> pledges = new ArrayList<>();
         long bytes = 0;
-        PortEnd previous = null;
         for (Hold hold : holds) {
-            PortEnd port = (PortEnd) hold.end();
             bytes += BYTES_PER_HOLD + (hold.value() == null ? 0 : hold.value().size());
-            if (port != previous) {
-                previous = port;
-                early &= pledge(port, chain, round, route);
+            if (pledges.isEmpty() || pledges.getLast().port != hold.end()) {
+                pledges.add(pledge((PortEnd) hold.end(), round, route));
             }
         }
-        if (early) {
-            long added = bytes;
-            unsavedBytes += added;
-            context.afterCommit(false, () -> unsavedBytes -= added);
+        long added = bytes;
+        unsavedBytes += added;
+        context.afterCommit(false, () -> unsavedBytes -= added);
+        PendingVote early = new PendingVote(pledges, context.openRecord(), vote);
+        if (tryToVote(early)) {
+            return true;
         }
-        return early;
+        pending.add(early);
+        return false;
     }
 
-    /** Each pledge's end follows its shares in the log, so it needs nobody's consent. */
+    /** A share has just been resolved. The pledges that nothing else needs end in the same record. */
+    void release(List<Hold> holds) {
+        for (Hold hold : holds) {
+            Pledge pledge = hold.end().isHeld() ? null : latest.get(hold.end());
+            if (pledge != null) {
+                pledge.fresh = pledge.port.kind() == End.Kind.PUT && pledge.port.first() != null;
+                if (!pledge.fresh) {
+                    pledge.end();
+                }
+            }
+        }
+    }
+
     void endAll() {
-        usedThisPeriod.clear();
-        endIdle();
+        List.copyOf(standing).forEach(Pledge::end);
     }
 
     /** Whether the coordinator can write down the hold's effect. What a lossy sink does is settled only here. */
@@ -78,30 +156,45 @@ final class Pledges {
         return hold.role() == Hold.Role.USE && hold.end() instanceof PortEnd port && !port.definition.lossy();
     }
 
-    /** Returns whether a later leader could apply a copy of a share to the port, as the log has it now. */
-    private boolean pledge(PortEnd port, Chain chain, RoundId round, List<Integer> route) {
-        Chain holder = pledged.get(port);
-        if (holder == null || (holder.shard() == chain.shard() && holder.term() < chain.term())) {
-            pledged.put(port, chain);
-            region.part.write(new Effect.Pledge(port.store.index(), round, route));
-            review.schedule();
-        } else if (!holder.equals(chain)) {
-            return false;
+    /** No other coordinator's round holds the port, so a pledge to another can end. */
+    private Pledge pledge(PortEnd port, RoundId round, List<Integer> route) {
+        Effect.Pledge effect = new Effect.Pledge(port.store.index(), round, route);
+        Pledge pledge = latest.get(port);
+        if (pledge == null || !pledge.chain.equals(Chain.of(round))) {
+            if (pledge != null) {
+                pledge.end();
+            }
+            pledge = new Pledge(port, effect);
+            latest.put(port, pledge);
         }
-        usedThisPeriod.add(port);
-        return region.part.isSaved(port.store.index());
+        pledge.effect = effect;
+        pledge.make();
+        port.onPut = pledge::expectRound;
+        return pledge;
     }
 
-    private void endIdle() {
-        for (Iterator<PortEnd> ports = pledged.keySet().iterator(); ports.hasNext(); ) {
-            PortEnd port = ports.next();
-            if (!usedThisPeriod.contains(port)) {
-                ports.remove();
-                region.part.write(new Effect.Unpledge(port.store.index()));
-            }
+    /** Returns whether it is done with the vote. */
+    private boolean tryToVote(PendingVote early) {
+        if (context.isSaved(early.record)) {
+            return true;
         }
-        usedThisPeriod.clear();
-        if (!pledged.isEmpty()) {
+        boolean ready = early.pledges.stream().allMatch(Pledge::isSaved);
+        if (ready) {
+            early.vote.run();
+        }
+        return ready;
+    }
+
+    private void review() {
+        pending.removeIf(this::tryToVote);
+        for (Pledge pledge : List.copyOf(standing)) {
+            if (!pledge.fresh && !pledge.hasRound()) {
+                pledge.end();
+                pledge.port.onPut = null;
+            }
+            pledge.fresh = false;
+        }
+        if (!standing.isEmpty()) {
             review.schedule();
         }
     }

@@ -104,7 +104,7 @@ final class Snapshot implements Ends {
     private State now(int index) {
         LiveEnd end = view.end(index);
         List<Head> heads = new ArrayList<>(0);
-        while (end.kind().source() && end.choice(heads.size()) instanceof Lane lane) {
+        for (Lane lane; end.kind().source() && (lane = end.choice(heads.size())) != null; ) {
             heads.add(new Head(lane, lane.cursor, lane.item(lane.cursor)));
         }
         return new State(

@@ -90,7 +90,6 @@ public final class LivePart {
         int changedEnd = switch (effect) {
             case Effect.Use use -> use.end();
             case Effect.AddClient add -> add.end();
-            case Effect.Pledge pledge -> pledge.end();
             default -> -1;
         };
         if (changedEnd >= 0) {

@@ -127,6 +127,9 @@ public final class ClientLane extends Lane {
         session.noteWaiting(seq);
         refresh();
         part.noteActivity();
+        if (value != null && port.onPut != null) {
+            port.onPut.run();
+        }
         if (timeoutNanos != Session.NO_TIMEOUT) {
             timeouts.start(session, waiting.own(seq), timeoutNanos);
         }

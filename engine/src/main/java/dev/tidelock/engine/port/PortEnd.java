@@ -40,6 +40,9 @@ public final class PortEnd extends OwnEnd {
     /** Clients with requests that are not to be saved until those rounds are over. */
     final Set<DurableWaiting> deferring = new LinkedHashSet<>(0);
 
+    /** Told of each put that begins to wait. */
+    public @Nullable Runnable onPut;
+
     /** An earlier leader pledged the port, and what was committed under that is not known yet. */
     public boolean recovering;
 

@@ -37,7 +37,10 @@ public final class WrittenRecord {
     public void replay(Consumer<Effect> out) {
         IdentityHashMap<Value, Value> fresh = new IdentityHashMap<>(0);
         for (Effect effect : effects) {
-            if (effect instanceof Effect.Use use && use.value() instanceof Value value && value.isShared()) {
+            if (effect instanceof Effect.Use use
+                    && use.value() != null
+                    && use.value().isShared()) {
+                Value value = use.value();
                 out.accept(new Effect.Use(
                         use.end(), use.lane(), use.step(), use.fingerprint(), wrap(value, fresh), use.refusal()));
             } else if (effect instanceof Effect.Append(int end, Value value) && value.isShared()) {

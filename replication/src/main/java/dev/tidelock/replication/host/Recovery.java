@@ -40,7 +40,7 @@ record Recovery(Storage storage, Stored stored) {
     }
 
     /** A crash may have come after a snapshot was saved, and before the entries that it replaces were dropped. */
-    private static void adopt(Checkpoint snapshot, Log log, Stored stored) throws IOException {
+    static void adopt(Checkpoint snapshot, Log log, Stored stored) throws IOException {
         stored.setSnapshot(snapshot);
         long term = snapshot.position().term();
         Entry last = log.read(snapshot.index());

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements Group {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LEAVING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long FORCE_SECONDS = 20;
     private static final Idle STARTING = new Idle(Role.ASKING, "its files to be read");
 
@@ -40,7 +41,7 @@ public final class Replica implements Group {
 
     private final Setting setting;
     private final Loop loop;
-    private final Loop.Alarm retry;
+    private final Loop.Alarm alarm;
     private final Consumer<Replica> onStopped;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile Raft.Plan plan;
@@ -59,11 +60,19 @@ public final class Replica implements Group {
         this.onStopped = onStopped;
         loop = setting.loop;
         plan = new Raft.Plan(members, false);
-        retry = loop.alarm(this::open);
+        alarm = loop.alarm(this::ring);
     }
 
     void start() {
         loop.execute(this::open);
+    }
+
+    private void ring() {
+        if (stopping) {
+            finishStopping();
+        } else {
+            open();
+        }
     }
 
     private void open() {
@@ -146,7 +155,7 @@ public final class Replica implements Group {
         }
         idle = reason;
         failedBefore = true;
-        retry.set(loop.nowNanos() + RETRY_NANOS);
+        alarm.set(loop.nowNanos() + RETRY_NANOS);
     }
 
     private void endRun(String reason) {
@@ -280,13 +289,23 @@ public final class Replica implements Group {
         if (!stopped.isDone()) {
             loop.execute(() -> {
                 stopping = true;
-                retry.close();
-                endRun("its copy is stopping");
-                idle = new Idle(Role.STOPPED, "this copy to be started again");
-                proceed();
+                Run present = run;
+                if (present == null) {
+                    finishStopping();
+                } else {
+                    alarm.set(loop.nowNanos() + LEAVING_NANOS);
+                    present.leave(this::finishStopping);
+                }
             });
         }
         return stopped.copy();
+    }
+
+    private void finishStopping() {
+        alarm.close();
+        endRun("its copy is stopping");
+        idle = new Idle(Role.STOPPED, "this copy to be started again");
+        proceed();
     }
 
     @Override

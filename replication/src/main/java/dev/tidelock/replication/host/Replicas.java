@@ -6,12 +6,15 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.ReplicationOptions;
 import dev.tidelock.replication.StateMachine;
+import dev.tidelock.replication.raft.Custody;
 import dev.tidelock.replication.raft.Envelope;
+import dev.tidelock.replication.raft.Message;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +32,9 @@ public final class Replicas implements Replication {
     private final Path directory;
     private final ReplicationOptions options;
     private final Map<String, Replica> running = new ConcurrentSkipListMap<>();
+
+    /** Promises in groups that have no copy here. It belongs to the loop. */
+    private final Map<String, Custody> witnessed = new HashMap<>();
 
     // Guarded by this.
     private int started;
@@ -48,11 +54,25 @@ public final class Replicas implements Replication {
         Envelope envelope = Envelope.decode(bytes);
         Replica replica = running.get(envelope.groupId());
         if (replica != null) {
+            // Its copy hears revocations from now on.
+            witnessed.remove(envelope.groupId());
             replica.receive(from, envelope.message());
         } else {
-            new Post(surroundings.messenger(), envelope.groupId(), 0)
-                    .decline(from, envelope.message(), "it runs no copy of " + envelope.groupId());
+            witness(from, new Post(surroundings.messenger(), envelope.groupId(), 0), envelope.message());
         }
+    }
+
+    private void witness(String from, Post post, Message message) {
+        Custody custody =
+                witnessed.computeIfAbsent(post.groupId, _ -> new Custody(surroundings.random()::nextLong, post::send));
+        if (!(message instanceof Message.Lodge lodge)
+                || lodge.promise().witness().equals(surroundings.messenger().serverId())) {
+            custody.hear(from, message);
+        }
+        if (custody.isEmpty()) {
+            witnessed.remove(post.groupId);
+        }
+        post.decline(from, message, "it runs no copy of " + post.groupId);
     }
 
     @Override

@@ -45,6 +45,7 @@ final class Run implements Host {
     private volatile boolean over;
     private boolean closed;
     private boolean admitted;
+    private @Nullable Runnable onLeft;
 
     Run(Setting setting, Raft.Plan plan, Recovery recovery, Runnable onAdmitted, Consumer<Exception> onFailure) {
         this.setting = setting;
@@ -76,6 +77,10 @@ final class Run implements Host {
         if (!admitted && raft.hasPassedGate()) {
             admitted = true;
             onAdmitted.run();
+        }
+        if (onLeft != null && raft.hasLeft()) {
+            setting.loop.execute(onLeft);
+            onLeft = null;
         }
     }
 
@@ -112,6 +117,12 @@ final class Run implements Host {
                 }
             });
         }
+    }
+
+    /** See {@link Raft#leave}. The action may never run. */
+    void leave(Runnable then) {
+        onLeft = then;
+        step(raft::leave);
     }
 
     void tick() {
@@ -211,6 +222,11 @@ final class Run implements Host {
     @Override
     public boolean hadRecords() {
         return setting.hadRecords.getAsBoolean();
+    }
+
+    @Override
+    public List<String> witnesses() {
+        return setting.surroundings.witnesses().get();
     }
 
     @Override

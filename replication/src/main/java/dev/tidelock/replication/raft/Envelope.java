@@ -9,14 +9,20 @@ import dev.tidelock.replication.raft.Message.Absent;
 import dev.tidelock.replication.raft.Message.Append;
 import dev.tidelock.replication.raft.Message.Ballot;
 import dev.tidelock.replication.raft.Message.Fetch;
+import dev.tidelock.replication.raft.Message.Lodge;
+import dev.tidelock.replication.raft.Message.Lodged;
 import dev.tidelock.replication.raft.Message.Mismatch;
 import dev.tidelock.replication.raft.Message.Offer;
+import dev.tidelock.replication.raft.Message.Pair;
 import dev.tidelock.replication.raft.Message.Piece;
 import dev.tidelock.replication.raft.Message.Question;
 import dev.tidelock.replication.raft.Message.Reply;
 import dev.tidelock.replication.raft.Message.Resign;
+import dev.tidelock.replication.raft.Message.Revoke;
+import dev.tidelock.replication.raft.Message.Revoked;
 import dev.tidelock.replication.raft.Message.Saved;
 import dev.tidelock.replication.raft.Message.VoteRequest;
+import dev.tidelock.replication.raft.Message.Vouch;
 import dev.tidelock.replication.storage.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,6 +51,12 @@ public record Envelope(String groupId, Message message) {
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
             case Ballot m -> out.kind('b').numbers(m.term(), m.nonce()).flag(m.granted());
+            case Pair m -> out.kind('P').numbers(m.term());
+            case Lodge m -> out.kind('L').numbers(m.ticket()).promise(m.promise());
+            case Lodged m -> out.kind('l').numbers(m.promiseId(), m.ticket()).flag(m.taken());
+            case Revoke m -> out.kind('K').numbers(m.promiseId());
+            case Revoked m -> out.kind('k').numbers(m.promiseId());
+            case Vouch m -> out.kind('V').numbers(m.nonce()).promise(m.promise());
             case Question m -> out.kind('q').numbers(m.nonce());
             case Reply m -> out.kind('y').numbers(m.nonce()).answer(m.answer());
             case Absent m -> out.kind('x').numbers(m.nonce()).text(m.reason());
@@ -74,6 +86,12 @@ public record Envelope(String groupId, Message message) {
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
             case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean());
+            case 'P' -> new Pair(in.readLong());
+            case 'L' -> new Lodge(in.readLong(), reader.promise());
+            case 'l' -> new Lodged(in.readLong(), in.readLong(), in.readBoolean());
+            case 'K' -> new Revoke(in.readLong());
+            case 'k' -> new Revoked(in.readLong());
+            case 'V' -> new Vouch(in.readLong(), reader.promise());
             case 'q' -> new Question(in.readLong());
             case 'y' -> new Reply(in.readLong(), reader.answer());
             case 'x' -> new Absent(in.readLong(), in.readUTF());
@@ -130,6 +148,12 @@ public record Envelope(String groupId, Message message) {
             }
         }
 
+        void promise(Promise promise) {
+            numbers(promise.id()).text(promise.partner()).text(promise.witness());
+            numbers(promise.term()).position(promise.position());
+            promise.members().writeTo(head);
+        }
+
         void answer(Answer answer) {
             numbers(answer.term()).position(answer.position()).flag(answer.leads());
             answer.members().writeTo(head);
@@ -172,6 +196,16 @@ public record Envelope(String groupId, Message message) {
                         previous.index() + entries.size() + 1, head.readLong(), head.readBoolean(), payload()));
             }
             return new Append(term, previous, entries, commitIndex);
+        }
+
+        Promise promise() {
+            return new Promise(
+                    head.readLong(),
+                    head.readUTF(),
+                    head.readUTF(),
+                    head.readLong(),
+                    position(),
+                    Members.readFrom(head));
         }
 
         Answer answer() {

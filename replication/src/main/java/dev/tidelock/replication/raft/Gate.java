@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>While it is below its floor and has no leader it asks again, since the floor may name an entry that was never
  *       committed and has vanished. It stays open meanwhile, having forgotten nothing more.
  * </ol>
+ *
+ * A copy whose {@link Promise} still stands need not hear from the third.
  */
 final class Gate {
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -37,6 +40,9 @@ final class Gate {
     private long spentTerm;
     private Position floor = Position.EMPTY;
     private boolean stranded;
+
+    /** By holder, from the first pass. */
+    private final Map<String, Promise> vouched = new TreeMap<>();
 
     private @Nullable Census firstPass;
     private @Nullable Census pass;
@@ -80,6 +86,7 @@ final class Gate {
             nonce = host.randomLong();
         }
         Sets.union(pass.toAsk(), callers).forEach(server -> host.send(server, new Message.Question(nonce)));
+        List.copyOf(vouched.values()).forEach(this::askWitness);
         review(pass);
     }
 
@@ -114,7 +121,24 @@ final class Gate {
         }
     }
 
+    void hear(String from, Message.Vouch vouch) {
+        if (pass != null && vouch.nonce() == nonce && firstPass == null && !open) {
+            vouched.put(from, vouch.promise());
+            askWitness(vouch.promise());
+            review(pass);
+        }
+    }
+
+    private void askWitness(Promise promise) {
+        if (firstPass == null && !promise.witness().isEmpty() && !vouched.containsKey(promise.witness())) {
+            host.send(promise.witness(), new Message.Question(nonce));
+        }
+    }
+
     private void review(Census census) {
+        vouched.values().stream()
+                .filter(promise -> promise.holders().stream().allMatch(holder -> promise.equals(vouched.get(holder))))
+                .forEach(census::excuseThird);
         if (!census.missing().isEmpty()) {
             return;
         }
@@ -135,6 +159,7 @@ final class Gate {
         floor = Comparators.max(first.floor(), census.floor());
         if (!open) {
             open = true;
+            vouched.clear();
             spentTerm = Math.max(first.highestTerm(), census.highestTerm());
             raft.admit(spentTerm);
         }

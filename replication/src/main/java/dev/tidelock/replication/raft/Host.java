@@ -27,6 +27,9 @@ public interface Host {
     /** Whether something beside the copies says that the group has held records. */
     boolean hadRecords();
 
+    /** Servers that could hold this copy's {@link Promise}, the best first. */
+    List<String> witnesses();
+
     /** The reason completes a sentence that begins with the leader's name. */
     void lostLeader(String leader, String reason);
 

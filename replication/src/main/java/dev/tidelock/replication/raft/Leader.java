@@ -159,7 +159,18 @@ public final class Leader {
         } else if (now >= heartbeatNanos) {
             heartbeatNanos = nextHeartbeatNanos();
             followers.values().forEach(Progress::heartbeat);
+            pairIfAlone();
             advance();
+        }
+    }
+
+    private void pairIfAlone() {
+        List<String> present = followers.keySet().stream()
+                .filter(server -> follower(server).isPresent())
+                .toList();
+        if (followers.size() == 2 && present.size() == 1) {
+            raft.pairing.want(present.getFirst());
+            host.send(present.getFirst(), new Message.Pair(term));
         }
     }
 

@@ -35,6 +35,24 @@ public sealed interface Message {
 
     record Ballot(long term, long nonce, boolean granted) implements InTerm {}
 
+    /** The leader has no other follower, so this one should {@linkplain Pairing promise} to deal only with it. */
+    record Pair(long term) implements InTerm {}
+
+    /** About a {@link Promise}, between its maker and a holder. */
+    sealed interface Promising extends Message {}
+
+    record Lodge(long ticket, Promise promise) implements Promising {}
+
+    /** If it was not taken, it may be lodged again with this ticket. */
+    record Lodged(long promiseId, long ticket, boolean taken) implements Promising {}
+
+    record Revoke(long promiseId) implements Promising {}
+
+    record Revoked(long promiseId) implements Promising {}
+
+    /** Comes before the reply to a question, from a server that holds the asker's promise. */
+    record Vouch(long nonce, Promise promise) implements Promising {}
+
     /** From a copy that has just started; see {@link Gate}. */
     record Question(long nonce) implements Message {}
 

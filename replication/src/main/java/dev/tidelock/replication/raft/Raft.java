@@ -53,6 +53,8 @@ public final class Raft {
     final Writes writes;
     final RaftLog log;
     final Gate gate;
+    final Pairing pairing;
+    private final Custody custody;
     private final Election election;
     private long term;
     private String votedFor;
@@ -68,8 +70,10 @@ public final class Raft {
         this.plan = plan;
         this.host = host;
         writes = new Writes(host);
-        log = new RaftLog(host, writes, stored, Members.of(plan.members()));
+        custody = new Custody(host::randomLong, host::send);
+        log = new RaftLog(host, writes, stored, Members.of(plan.members()), custody::keepOnly);
         gate = new Gate(this);
+        pairing = new Pairing(this);
         election = new Election(this);
         // The vote file may have been damaged.
         term = Math.max(stored.term, log.last().term());
@@ -138,6 +142,10 @@ public final class Raft {
 
     /** When {@link #tick} has something to do. Call it also when the failure detector changes its mind. */
     public long dueNanos() {
+        return Math.min(pairing.dueNanos(), pairing.isLeaving() ? Long.MAX_VALUE : roleDueNanos());
+    }
+
+    private long roleDueNanos() {
         if (leading != null) {
             return leading.dueNanos();
         }
@@ -152,6 +160,10 @@ public final class Raft {
 
     public void tick() {
         long now = host.nowNanos();
+        pairing.tick();
+        if (pairing.isLeaving()) {
+            return;
+        }
         if (leading != null) {
             leading.tick();
             return;
@@ -159,7 +171,7 @@ public final class Raft {
         if (leader != null && now >= leaderLostNanos(leader)) {
             loseLeader("was last heard " + TimeUnit.NANOSECONDS.toMillis(now - leaderHeardNanos) + " ms ago");
         }
-        if (leader == null && now >= dueNanos()) {
+        if (leader == null && now >= roleDueNanos()) {
             if (hasReachedFloor()) {
                 election.askForPreVotes();
             } else {
@@ -199,8 +211,33 @@ public final class Raft {
         }
     }
 
+    /** Begins a planned stop, after which it can start again with only one other copy in reach. */
+    public void leave() {
+        stop("its copy is stopping");
+        election.dropCampaign();
+        pairing.leave();
+    }
+
+    public boolean hasLeft() {
+        return pairing.hasLeft();
+    }
+
     public void receive(String from, Message message) {
+        // A partner's answer stands for all that the promiser has acknowledged since, so it must not have forgotten
+        // any.
+        if (!(message instanceof Message.Lodge) || hasReachedFloor()) {
+            custody.hear(from, message);
+        }
         switch (message) {
+            case Message.Vouch vouch -> gate.hear(from, vouch);
+            case Message.Promising _ -> pairing.hear(from, message);
+            case InTerm _
+            when !pairing.admits(from) -> {
+                // A pre-vote would be refused anyway, and may come from a copy that only this one hears.
+                if (leader == null || !(message instanceof VoteRequest request && request.pre())) {
+                    pairing.end();
+                }
+            }
             case Question question -> {
                 var reply = new Reply(question.nonce(), answer());
                 writes.afterSaved(() -> host.send(from, reply));
@@ -243,6 +280,7 @@ public final class Raft {
         switch (message) {
             case Append append -> append(from, append);
             case Offer offer -> consider(from, offer);
+            case Message.Pair _ -> pairing.want(from);
             case Resign resign -> succeed(resign);
             case VoteRequest request -> election.vote(from, request);
             case Ballot ballot -> election.hear(from, ballot);
@@ -319,6 +357,7 @@ public final class Raft {
     private void loseLeader(String reason) {
         if (leader != null) {
             host.lostLeader(leader, reason);
+            pairing.end();
             leader = null;
         }
     }
@@ -370,6 +409,7 @@ public final class Raft {
             leader = null;
             election.standBack();
             host.stoppedLeading(reason);
+            pairing.end();
         }
     }
 

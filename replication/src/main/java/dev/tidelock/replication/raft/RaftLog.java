@@ -23,6 +23,7 @@ final class RaftLog {
 
     private final Host host;
     private final Writes writes;
+    private final Consumer<Members> onMembers;
     private final Tail tail = new Tail();
 
     // Both by the index from which they hold, and with a key at or before the base.
@@ -45,8 +46,9 @@ final class RaftLog {
     private long forcedInTerm;
     private long forcedUntilIndex = Long.MAX_VALUE;
 
-    /** {@code expected} are the members of an empty log. */
-    RaftLog(Host host, Writes writes, Stored stored, Members expected) {
+    /** {@code expected} are the members of an empty log, and {@code onMembers} hears of each list that is added. */
+    RaftLog(Host host, Writes writes, Stored stored, Members expected, Consumer<Members> onMembers) {
+        this.onMembers = onMembers;
         this.host = host;
         this.writes = writes;
         Checkpoint start = stored.snapshot != null ? stored.snapshot : new Checkpoint(Position.EMPTY, expected);
@@ -166,6 +168,7 @@ final class RaftLog {
             if (entry.membership()) {
                 Members listed = Members.ofPayload(entry.payload());
                 members.put(entry.index(), listed);
+                onMembers.accept(listed);
                 if (entry.term() > forcedInTerm && listed.equals(forced)) {
                     forcedUntilIndex = Math.min(forcedUntilIndex, entry.index());
                 }
@@ -226,6 +229,7 @@ final class RaftLog {
             members.clear();
             terms.put(saved.index(), saved.position().term());
             members.put(saved.index(), saved.members());
+            onMembers.accept(saved.members());
             forcedUntilIndex = saved.position().term() > forcedInTerm ? saved.index() : Long.MAX_VALUE;
             last = saved.position();
             baseIndex = saved.index();

@@ -150,6 +150,11 @@ final class Actor implements Host {
     }
 
     @Override
+    public List<String> witnesses() {
+        return List.of();
+    }
+
+    @Override
     public boolean hadRecords() {
         return false;
     }

@@ -71,6 +71,7 @@ final class Stage {
                 inFlight.addAll(delayed);
                 delayed.clear();
             }
+            case "decline" -> take(between(words.reversed())).ifPresent(this::decline);
             case "propose" -> propose(named.getFirst(), words.contains("large") ? 1 << 20 : 1);
             case "handover" -> named.getFirst().leader().handOver(words.getLast());
             case "members" -> {
@@ -98,6 +99,10 @@ final class Stage {
             long index = actor.entries.size() + 1L;
             actor.entries.put(index, new Entry(index, Long.parseLong(term), false, ByteBuffer.allocate(1)));
         }
+    }
+
+    private void decline(Letter letter) {
+        post(letter.to(), letter.from(), new Message.Absent(((Message.Question) letter.message()).nonce(), "no copy"));
     }
 
     private void propose(Actor actor, int bytes) {

@@ -7,10 +7,10 @@ import dev.tidelock.replication.storage.FakeDisk.Fault;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -191,7 +191,13 @@ class DamageTest {
         byte[] label = HexFormat.of().parseHex("080910021a03613a31");
         byte[] type = "jraft.LocalSnapshotPbMeta".getBytes(StandardCharsets.US_ASCII);
         byte[] bytes = ByteBuffer.allocate(10 + type.length + label.length)
-                .putInt(type.length).put(type).putInt(2 + label.length).put((byte) 0x0a).put((byte) label.length).put(label).array();
+                .putInt(type.length)
+                .put(type)
+                .putInt(2 + label.length)
+                .put((byte) 0x0a)
+                .put((byte) label.length)
+                .put(label)
+                .array();
         Path file = folder.resolve("__raft_snapshot_meta");
         bytes[0] ^= 0x40;
         Files.write(file, bytes);

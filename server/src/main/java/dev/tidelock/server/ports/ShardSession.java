@@ -63,8 +63,10 @@ public final class ShardSession {
 
     /** Passes on news of a likely successor, which only a session that lasts has a use for. */
     public void reportSuccessors() {
-        stopWatchingSuccessors = leadership.onSuccessor(successor -> thread.execute(() ->
-                deliver(Response.newBuilder().setNextLeader(successor.address()).build())));
+        stopWatchingSuccessors = leadership.onSuccessor(
+                client.connector(),
+                successor -> thread.execute(() -> deliver(
+                        Response.newBuilder().setNextLeader(successor.address()).build())));
     }
 
     public void submit(Batch batch) {

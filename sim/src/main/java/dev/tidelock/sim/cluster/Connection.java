@@ -13,6 +13,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One session of a client. It records every call, and checks each answer at the moment when it leaves the shard. */
 final class Connection implements Caller {
+    /** More than a calm cluster takes to answer. */
+    private static final long ANSWER_NANOS = 100 * Clock.MILLISECOND;
+
+    private record Conflict(long seq, long nanos) {}
+
     /** The highest done that the client knew to be saved when it connected. */
     final long doneSavedBefore;
 
@@ -35,6 +41,8 @@ final class Connection implements Caller {
     private final Map<Long, Call> calls = new TreeMap<>();
     /** The seqs that were sent once more with another value, which must be rejected. */
     private final Multiset<Long> conflicts = HashMultiset.create();
+
+    private final List<Conflict> conflictsSent = new ArrayList<>();
 
     private @Nullable Session session;
     private boolean closed;
@@ -73,6 +81,7 @@ final class Connection implements Caller {
         boolean conflicting = item != null && client.random.nextInt(20) == 0;
         if (conflicting) {
             conflicts.add(seq);
+            conflictsSent.add(new Conflict(seq, nowNanos));
         }
         ask(open -> {
             Consumer<Boolean> counts = world.vigil.arrived(this, client.port.name(), call, timeoutNanos);
@@ -146,6 +155,10 @@ final class Connection implements Caller {
 
     /** The run is over, and the cluster has been calm for long. */
     void abandon() {
+        // A client that has only just come back may have a repeat on its way.
+        conflictsSent.stream()
+                .filter(sent -> world.clock.nanos() - sent.nanos() < ANSWER_NANOS)
+                .forEach(sent -> conflicts.remove(sent.seq()));
         checkState(conflicts.isEmpty(), "%s repeated %s with another value, and was not rejected", name, conflicts);
         world.history.addAll(calls.values());
     }

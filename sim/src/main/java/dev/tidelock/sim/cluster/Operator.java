@@ -12,6 +12,7 @@ import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,7 +52,7 @@ final class Operator {
                     part.deployment(),
                     attempt,
                     number,
-                    number == 0 ? part : null,
+                    number == 0 ? asSent(part) : null,
                     pieces.isEmpty() ? List.of() : List.of(pieces.get(number)),
                     number + 1 >= pieces.size());
             admin.install(delivery, receipt -> {
@@ -197,6 +198,11 @@ final class Operator {
             world.count(event);
             busy = false;
         });
+    }
+
+    /** As a shard gets it. Values remember whether they are shared, so runs must have none in common. */
+    private static Part asSent(Part part) {
+        return Json.read(Json.write(part), Part.class);
     }
 
     private void install(Plan next, Map<Integer, List<ByteString>> pieces, Runnable then) {

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Votes that go before their shares are saved. The writer's shard and the reader's both vote, and a third decides. */
 class PledgesTest {
@@ -17,12 +18,6 @@ class PledgesTest {
             new Lockstep("(a, b, out) { sync(a, m) sync(b, m) sync(m, out) }", "m=0 a=1 out=2 b=3");
     private final Service in = cluster.open("a", "writer");
     private final Service out = cluster.open("out", "reader");
-
-    @BeforeEach
-    void pledgeBothPorts() {
-        step(1);
-        assertThat(in.hears()).containsExactly("1 completed");
-    }
 
     @Test
     void aStepThatOnlyItsCoordinatorSavedSurvivesBothParticipants() {
@@ -71,34 +66,104 @@ class PledgesTest {
 
     @Test
     void anIdlePortNeedsNoCoordinatorAfterAFailover() {
-        cluster.run(1100);
-        cluster.host(COORDINATOR).paused = true;
-        cluster.elect(WRITER);
+        stream(20);
+        failOverAlone(cluster, WRITER);
 
         Service writer = cluster.open("a", "writer");
-        writer.session.put(2, Service.item(2), 0);
+        writer.session.put(21, Service.item(21), 0);
 
-        assertThat(writer.hears()).endsWith("2 refused");
+        assertThat(writer.hears()).endsWith("21 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void aLocalStepDoesNotWaitForTheCoordinatorOfStepsThatAreOver(int standingTakes) {
+        Lockstep merger = new Lockstep("(near, far, out) { fifo<9>(near, out) sync(far, out) }", "far=0 near=1 out=1");
+        Service far = merger.open("far");
+        Service reader = merger.open("out", "reader");
+        for (int take = 0; take < standingTakes; take++) {
+            reader.take();
+        }
+        merger.run(20, () -> {
+            far.put(Service.item(0));
+            reader.take();
+        });
+        merger.runUntil(20, () -> reader.completions() == 20);
+        assertThat(merger.count("early_votes")).isPositive();
+        failOverAlone(merger, 1);
+
+        merger.open("near").put(Service.item(7));
+        Service again = merger.open("out", "reader");
+        again.session.take(21, Session.NO_TIMEOUT);
+        merger.run(10);
+
+        assertThat(again.taken).containsExactly(Service.item(7));
+    }
+
+    @Test
+    void aPutThatNoRoundAsksForIsSoonFreeOfItsCoordinator() {
+        stream(20);
+        cluster.run(50, () -> in.put(Service.item(0)));
+        failOverAlone(cluster, WRITER);
+
+        Service writer = cluster.open("a", "writer");
+        writer.session.put(21, Service.item(0), 0);
+
+        assertThat(writer.hears()).endsWith("21 refused");
+    }
+
+    @Test
+    void aSlowWritersPledgeIsSavedWhileItsPutIsOffered() {
+        Lockstep merger = new Lockstep("(a, b, out) { sync(a, out) sync(b, out) }", "out=0 a=1 b=2");
+        Service writer = merger.open("a");
+        Service reader = merger.open("out");
+        for (int put = 0; put < 5; put++) {
+            reader.take();
+            writer.put(Service.item(put));
+            merger.run(2000);
+        }
+
+        assertThat(merger.count("early_votes")).isEqualTo(4);
     }
 
     @Test
     void aStalledLogStopsItsShardsEarlyVotesAfterAFewMegabytes() {
         Value large = Value.json('"' + "x".repeat(1 << 20) + '"');
+        for (int take = 0; take < 100; take++) {
+            out.take();
+        }
+        cluster.run(10, () -> in.put(Service.item(0)));
         cluster.host(READER).stalled = true;
 
-        cluster.run(500, () -> {
-            in.keepOpen(1, large);
-            out.keepOpen(1);
-        });
+        cluster.run(20, () -> in.put(large));
+        cluster.run(500);
 
-        assertThat(out.completions()).isBetween(2, 6);
+        assertThat(out.taken).filteredOn(large::equals).hasSizeBetween(1, 5);
     }
 
+    /** The first step's shares and pledges are saved, and nothing after them. */
     private void stepWithStalledParticipants() {
+        cluster.run(10);
+        step(1);
+        cluster.runUntil(10, () -> cluster.count("prepares") == 2);
+        cluster.run(1);
         cluster.host(WRITER).stalled = true;
         cluster.host(READER).stalled = true;
         step(2);
-        assertThat(in.hears()).containsExactly("2 completed");
+        assertThat(in.hears()).containsExactly("1 completed", "2 completed");
+    }
+
+    private void stream(int steps) {
+        cluster.run(steps, () -> step(0));
+        cluster.runUntil(20, () -> in.completions() == steps);
+        assertThat(cluster.count("early_votes")).isPositive();
+    }
+
+    /** The coordinator falls silent, and the shard fails over as soon as it has saved the end of its last round. */
+    private static void failOverAlone(Lockstep cluster, int shard) {
+        cluster.host(COORDINATOR).paused = true;
+        cluster.run(17);
+        cluster.elect(shard);
     }
 
     private void step(int item) {

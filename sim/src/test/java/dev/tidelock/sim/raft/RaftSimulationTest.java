@@ -31,6 +31,8 @@ class RaftSimulationTest {
                         "handover ends",
                         "handover is cut short",
                         "logs differ",
+                        "promise is lodged",
+                        "promise is vouched for",
                         "snapshot is fetched",
                         "snapshot is restored",
                         "state is emptied",

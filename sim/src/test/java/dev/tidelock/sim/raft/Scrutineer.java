@@ -64,6 +64,9 @@ final class Scrutineer {
             case Message.Saved _ -> world.moment("entries are acknowledged", from);
             case Message.Mismatch _ -> world.moment("logs differ", from);
             case Message.Reply _ -> world.moment("gate is answered", from);
+            case Message.Lodged lodged when lodged.taken() -> world.moment("promise is lodged", from);
+            case Message.Vouch _ -> world.moment("promise is vouched for", from);
+            case Message.Revoked _ -> world.moment("promise is revoked", from);
             case Message.Fetch _ -> {
                 fetchers.add(from);
                 world.moment("snapshot is fetched", from);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.replication.host.Replicas;
 import dev.tidelock.replication.host.Surroundings;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ final class Server {
         world.note("start", this);
         threads = new Threads(world, () -> world.groups.values().forEach(group -> group.disks.noteIdle(this)));
         endpoint = world.network.new Endpoint(this, threads);
-        var surroundings = new Surroundings(endpoint, drive.disk, threads::worker, world.random.split());
+        var surroundings = new Surroundings(
+                endpoint, drive.disk, threads::worker, world.random.split(), () -> List.copyOf(world.servers.keySet()));
         drive.heal();
         drive.withoutFaults(() -> replicas = new Replicas(surroundings, Drive.GROUPS, world.mix.options));
         world.groups.values().forEach(group -> group.tend(this));

@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.shard;
+package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
@@ -14,13 +14,13 @@ import org.slf4j.LoggerFactory;
  * Installs a part on a scratch shard first. A real shard whose engine throws gives up its lead, at every retry, and an
  * install cannot be taken back once another of its parts has begun to deliver the items that it inherited.
  */
-public final class Rehearsal {
+final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
     private Rehearsal() {}
 
     /** Throws a refusal if a leader or a follower would fail on the install. */
-    public static void requireInstallable(Part part) {
+    static void requireInstallable(Part part) {
         try {
             ShardState state = CommittedState.empty(part.shard());
             Engine engine = state.lead(1, 0);
@@ -37,7 +37,7 @@ public final class Rehearsal {
                     e);
             throw new ClusterException(
                     ClusterException.Kind.REFUSED,
-                    part.connector() + " met a bug in a trial start, which a server's log shows (" + e
+                    part.connector() + " met a bug in a trial start, which the log of the catalog's leader shows (" + e
                             + "); nothing changed");
         }
     }

@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.shard;
+package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;

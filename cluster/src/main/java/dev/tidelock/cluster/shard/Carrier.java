@@ -1,10 +1,7 @@
-package dev.tidelock.cluster.control;
+package dev.tidelock.cluster.shard;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.Exports;
-import dev.tidelock.cluster.shard.LeaderCalls;
-import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.model.Part;
 import java.time.Duration;
@@ -13,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * One attempt to install one part. It fetches what the part inherits from the old shards and passes it on piece by
+ * One attempt to install one part, at the leader of its shard. It fetches what the part inherits from the old shards and passes it on piece by
  * piece, so that no message, record or heap has all of it.
  */
 final class Carrier {
@@ -25,36 +22,38 @@ final class Carrier {
     private static final int LEAST_PIECE_BYTES = 64 << 10;
 
     private final LeaderCalls leaders;
-    private final Orders.Target target;
+    private final Orders orders;
+    private final Orders.Install order;
     private final Part part;
     private final long attempt = ThreadLocalRandom.current().nextLong();
     private final List<ByteString> pieces = new ArrayList<>();
     private int deliveries;
 
-    Carrier(LeaderCalls leaders, Orders.Target target, Part part) {
+    Carrier(LeaderCalls leaders, Orders orders, Orders.Install order) {
         this.leaders = leaders;
-        this.target = target;
-        this.part = part;
+        this.orders = orders;
+        this.order = order;
+        this.part = order.part();
     }
 
     /** Returns once the part runs. Throws if a leader that had some of it is gone; another attempt then begins again. */
-    boolean install(Inheritance inheritance, long oldDeployment) {
-        int pieceBytes = Math.max(LEAST_PIECE_BYTES, BYTES_UNDER_WAY / Math.max(1, inheritance.heirs()));
+    void install() {
+        int pieceBytes = Math.max(LEAST_PIECE_BYTES, BYTES_UNDER_WAY / Math.max(1, order.heirs()));
         long gathered = 0;
-        for (Inheritance.Consignment consignment : inheritance.consignments(part.shard())) {
+        for (Orders.Consignment consignment : order.consignments()) {
             int source = consignment.source();
             long ticket = 0;
             boolean more = true;
             for (int number = 0; more; number++) {
                 if (gathered >= pieceBytes) {
                     if (deliver(false)) {
-                        return true;
+                        return;
                     }
                     gathered = 0;
                 }
                 var fetch = new Exports.Fetch(
                         source,
-                        oldDeployment,
+                        order.forebear(),
                         ticket,
                         number,
                         number == 0 ? consignment.moves() : List.of(),
@@ -69,7 +68,7 @@ final class Carrier {
                 more = piece.more();
             }
         }
-        return deliver(true);
+        deliver(true);
     }
 
     /** Whether the part runs. */
@@ -79,7 +78,7 @@ final class Carrier {
         pieces.clear();
         deliveries++;
         Delivery.Receipt receipt =
-                leaders.call(part.shard(), Orders.INSTALL, new Orders.Install(target, delivery), PATIENCE);
+                orders.obey(order.target(), (admin, done) -> admin.install(delivery, done::complete));
         if (receipt == Delivery.Receipt.LOST) {
             throw interrupted(part.shard());
         }

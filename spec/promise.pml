@@ -1,0 +1,83 @@
+/*
+ * A copy that restarts without the third, on the strength of a promise, as replication's Pairing, Custody and Gate run it.
+ * gate.pml shows that a start is safe if its floor covers all that the copy has acknowledged. This shows that it does.
+ *
+ * Entries and votes are one count here. The copy forgets everything at each crash, and a holder may forget at any time.
+ * A promise that is on its way to a holder may arrive at any later time, also after a restart of either.
+ *
+ * -DWITHOUT=NAME takes out one of the rules below, and the check must then fail.
+ */
+#define NOTHING        0
+#define KEEPS_WORD     1  /* while it has a promise, the copy deals only with its partner */
+#define BOTH_VOUCH     2  /* a start needs the witness as well as the partner */
+#define CONFIRMED      3  /* a promise binds until a holder has confirmed its revocation */
+#define TICKET         4  /* a holder takes a promise only with the ticket of its present slot */
+#define START_VOIDS    5  /* the second pass of every start clears the partner's slot */
+#define STANDS_IN      6  /* the floor includes the promise's position */
+
+#ifndef WITHOUT
+#define WITHOUT NOTHING
+#endif
+#define has(rule) (WITHOUT != rule)
+
+#define PARTNER 0
+#define WITNESS 1
+#define DEALS 2
+#define PROMISES 2
+#define TICKETS 3
+
+byte acknowledged, partnerKnows, thirdKnows;
+bool open = true, leaving, revoking;
+byte promise, made;
+byte position[PROMISES + 1];
+bool witnessed[PROMISES + 1];
+byte held[2], ticket[2];
+byte lodging[2], lodgingTicket[2];
+byte floor;
+bool asked;
+
+inline clear(holder) { held[holder] = 0; ticket[holder]++ }
+
+inline make(withWitness) {
+  made++; promise = made; revoking = false;
+  position[made] = acknowledged; witnessed[made] = withWitness
+}
+
+active proctype copy() {
+end:
+  do
+  :: d_step { open && !leaving && acknowledged < DEALS -> acknowledged++; partnerKnows = acknowledged }
+  :: d_step { open && !leaving && acknowledged < DEALS && (promise == 0 || !has(KEEPS_WORD)) ->
+       acknowledged++; thirdKnows = acknowledged }
+  :: d_step { open && !leaving && promise == 0 && made < PROMISES -> make(true) }
+  :: d_step { open && !leaving && made < PROMISES -> leaving = true; make(false) }
+  :: d_step { promise != 0 && !leaving && !revoking -> revoking = true; promise = (has(CONFIRMED) -> promise : 0) }
+  :: d_step { open -> open = false; leaving = false; revoking = false; promise = 0 }
+
+  /* The first pass hears the third copy, or else the holders. */
+  :: d_step { !open && !asked -> asked = true; floor = thirdKnows }
+  :: d_step { !open && !asked && held[PARTNER] != 0 &&
+         (!witnessed[held[PARTNER]] || held[WITNESS] == held[PARTNER] || !has(BOTH_VOUCH)) ->
+       asked = true; floor = (has(STANDS_IN) -> position[held[PARTNER]] : 0) }
+  :: d_step { !open && asked -> asked = false; floor = 0 }
+  :: d_step { !open && asked && ticket[PARTNER] < TICKETS ->
+       if
+       :: has(START_VOIDS) -> clear(PARTNER)
+       :: else
+       fi;
+       assert(floor >= acknowledged || partnerKnows >= acknowledged);
+       open = true; asked = false; floor = 0 }
+  od
+}
+
+active [2] proctype holder() {
+  byte me = _pid - 1;
+end:
+  do
+  :: d_step { promise != 0 && !revoking && (me == PARTNER || witnessed[promise]) ->
+       lodging[me] = promise; lodgingTicket[me] = ticket[me] }
+  :: d_step { lodging[me] != 0 && (lodgingTicket[me] == ticket[me] || !has(TICKET)) -> held[me] = lodging[me] }
+  :: d_step { promise != 0 && revoking && ticket[me] < TICKETS -> clear(me); promise = 0; revoking = false }
+  :: d_step { ticket[me] < TICKETS -> clear(me) }
+  od
+}
