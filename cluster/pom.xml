@@ -21,6 +21,10 @@
       <artifactId>tidelock-replication</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.tidelock</groupId>
       <artifactId>tidelock-treo</artifactId>
       <scope>test</scope>

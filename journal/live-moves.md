@@ -49,8 +49,11 @@ pieces with a move, and its new parts now fetch from the old shards themselves.
 |---|---|---|---|---|
 | Whole | New to load and to moves | 2441965 | 30 | 453, 277, 141, 307, 91 |
 | Cut across three sites | Warm | 2441965 | 51 | 166, 121, 73, 92, 128, 121 |
-| Whole | New to load and to moves | With the trial move | 41 | 293, 199, 92, 161, 338, 208 |
-| Whole | Warm | With the trial move | 41 | 179, 97, 116, 116, 134, 117 |
+| Whole | New to load and to moves | With `TrialMove` | 41 | 293, 199, 92, 161, 338, 208 |
+| Whole | Warm | With `TrialMove` | 41 | 179, 97, 116, 116, 134, 117 |
+
+With `TrialMove` and 4,000 puts a second over 41 connectors, one that held 54 MB moved three times, in 1.6 to 1.9 s each. The longest waits were
+176, 193 and 264 ms, against 50 to 60 in quiet seconds. Then 80 `move`s of the others, eight at a time, took 5 s, and the longest wait was 258 ms.
 
 The pause is three commits in a row: the seal, the start, and the repeated put. A server's first moves cost more. `TrialMove` therefore runs
 one on scratch engines at both ends first. The runs above are too noisy to show how much that gains.

@@ -32,7 +32,7 @@ All were found by reasoning before the first run.
 ## Evidence
 
 `spec/promise.pml` holds in 239,687 states, and fails without each of its six rules. It abstracts the log to a count, and leaves out changes of members and the third point above. The Raft
-simulator covers those: 3,000 seeds had 1,506 vouchings. On real servers with a site cut off, a put completed within 30 ms of the return of a stopped server (three servers) and of a killed one (four, nine).
+simulator runs it, with 1,506 vouchings in 3,000 seeds, but 20,000 seeds caught neither a copy that breaks its promise nor a promise without its position: that takes three faults in order. `RestartGateTest` has a case that fails for each. On real servers with a site cut off, a put completed within 30 ms of the return of a stopped server (three servers) and of a killed one (four, nine).
 
 ## What is left
 

@@ -13,6 +13,9 @@ const SUSPECT_TICKS = 400 / TICK_MS;
 const PING_AGAIN_TICKS = 1_000 / TICK_MS;
 const ABANDON_TICKS = 10_000 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
+/** A link with this many outcomes in that time is busy. */
+const STANDBY_TICKS = 2_000 / TICK_MS;
+const BUSY_OUTCOMES = 200;
 /** A port that was open may be missing for a moment while its connector is redeployed, and a new token be late. */
 const REJECTED_TICKS = 5_000 / TICK_MS;
 /** Operations gather in the session while this many messages are on their way to the socket. */
@@ -46,8 +49,9 @@ interface Stream {
  * Keeps one stream open to whichever server leads a port.
  *
  * A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside
- * it, and moves only when one of them opens as the leader. Time is counted in ticks of the event loop, so a client
- * that was itself held up blames no server.
+ * it, which hold them through the election, and moves only when one of them opens as the leader. A busy link keeps
+ * connections to those copies ready. Time is counted in ticks of the event loop, so a client that was itself held up
+ * blames no server.
  */
 export class Link {
   readonly #servers: Servers;
@@ -59,6 +63,9 @@ export class Link {
   #current: Stream | undefined;
   #feed: Feed | undefined;
   #copies: string[] = [];
+  #lostLeader = "";
+  #standbyInTicks = STANDBY_TICKS;
+  #outcomes = 0;
   #everOpened = false;
   #stopped = false;
   #searchTicks = 0;
@@ -97,7 +104,11 @@ export class Link {
     const stream = this.#current;
     if (stream !== undefined) {
       if (expectsAnswers || stream.quietTicks >= PING_TICKS) this.#stayedQuiet(stream);
-      if (stream.quietTicks < SUSPECT_TICKS) return;
+      if (stream.quietTicks < SUSPECT_TICKS) {
+        this.#standByIfBusy(stream);
+        return;
+      }
+      this.#lostLeader ||= stream.address;
     }
     for (const other of this.#streams.values()) {
       if (other !== stream) other.quietTicks++;
@@ -117,6 +128,11 @@ export class Link {
 
   /** Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved. */
   askNext(): void {
+    if (this.#lostLeader !== "") {
+      for (const address of this.#copies) {
+        if (!this.#servers.isTroubled(address)) this.#ask(address);
+      }
+    }
     const round = this.#rounds++;
     if (this.#copies.length > 0 && round % 4 !== 3) {
       this.#askOneOf(this.#copies, round);
@@ -153,7 +169,7 @@ export class Link {
     stream.call.on("end", () =>
       setImmediate(() => this.#onClose(stream, { code: status.OK, details: "the server ended the stream" })),
     );
-    stream.call.write({ open: this.#open });
+    stream.call.write({ open: { ...this.#open, lostLeader: this.#lostLeader } });
   }
 
   #switchFeed(feed: Open["feed"]): void {
@@ -171,6 +187,17 @@ export class Link {
   #closeFeed(): void {
     this.#feed?.close();
     this.#feed = undefined;
+  }
+
+  #standByIfBusy(stream: Stream): void {
+    if (--this.#standbyInTicks > 0) return;
+    if (this.#outcomes >= BUSY_OUTCOMES || this.#feed !== undefined) {
+      for (const address of this.#copies) {
+        if (address !== stream.address) this.#servers.standBy(address);
+      }
+    }
+    this.#standbyInTicks = STANDBY_TICKS;
+    this.#outcomes = 0;
   }
 
   #stayedQuiet(stream: Stream): void {
@@ -201,7 +228,11 @@ export class Link {
       this.#noteCopies(stream.address, opened.fallbacks ?? []);
       this.#listener.onOpened(opened);
     }
-    if (stream === this.#current) this.#listener.onResponse(response);
+    if (stream === this.#current) {
+      for (const run of response.completed) this.#outcomes += run.steps?.length ?? 0;
+      this.#listener.onResponse(response);
+    }
+    if (response.nextLeader && !stream.dropped) this.#servers.connectAhead(response.nextLeader);
     if (response.feed && stream === this.#current) this.#switchFeed(response.feed);
     if (response.redirect) {
       this.#follow(stream, response.redirect.leader ?? "", response.redirect.fallbacks ?? []);
@@ -226,6 +257,7 @@ export class Link {
       if (other !== stream) this.#drop(other);
     }
     this.#current = stream;
+    this.#lostLeader = "";
     this.#asked.clear();
     this.#searchTicks = 0;
     this.#rejectedSince = undefined;
@@ -238,11 +270,16 @@ export class Link {
   }
 
   #follow(stream: Stream, leader: string, fallbacks: readonly string[]): void {
+    const wasLeader = stream === this.#current;
     this.#drop(stream);
+    if (wasLeader && leader !== "") this.#lostLeader = "";
     this.#rejectedSince = undefined;
     this.#noteCopies(leader, fallbacks);
     if (leader === "") {
       this.#trouble = "the port's shard has no leader";
+    } else if (this.#streams.has(leader)) {
+      // Asking the others again is then of use only if that one does not last.
+      this.#lostLeader = leader;
     } else if (this.#ask(leader)) {
       this.#trouble = `the port's leader, ${leader}, has not answered`;
     }
@@ -276,6 +313,7 @@ export class Link {
     this.#streams.delete(stream.address);
     if (stream === this.#current) {
       this.#current = undefined;
+      this.#lostLeader = stream.address;
       this.#closeFeed();
     }
     stream.call.cancel();

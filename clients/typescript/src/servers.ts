@@ -5,6 +5,7 @@ import {
   type ChannelOptions,
   Client,
   type ClientDuplexStream,
+  connectivityState,
   credentials,
   Metadata,
 } from "@grpc/grpc-js";
@@ -12,6 +13,7 @@ import { type ClusterSettings, hostOf } from "./options.js";
 import { decode, encode, type Request, type Response } from "./wire.js";
 
 const REDIAL_MS = 250;
+const STANDBY_REDIAL_MS = 10_000;
 const CHANNEL_OPTIONS: ChannelOptions = {
   "grpc.max_receive_message_length": 256 << 20,
   "grpc.enable_retries": 0,
@@ -103,11 +105,7 @@ export class Servers {
 
   call(address: string): { channel: Client; call: Call } {
     const token = this.settings.tokenFor(address);
-    let channel = this.#channels.get(address);
-    if (channel === undefined) {
-      channel = dial(address, this.settings.authorityPem);
-      this.#channels.set(address, channel);
-    }
+    const channel = this.#channel(address);
     const headers = new Metadata();
     if (token) headers.set("authorization", `Bearer ${token}`);
     return { channel, call: channel.makeBidiStreamRequest("/tidelock.v1.Ports/Session", encode, decode, headers) };
@@ -115,11 +113,42 @@ export class Servers {
 
   /** The next stream dials afresh, and so escapes gRPC's back-off. The channel's other streams may run on. */
   broken(address: string, channel: Client): void {
-    this.silent(address);
     if (this.#channels.get(address) === channel) {
       this.#channels.delete(address);
       channel.close();
+      // A first failure may be that of an old socket alone, so only further ones make it wait.
+      this.#troubledAtMs.set(address, performance.now() - (this.isTroubled(address) ? 0 : REDIAL_MS));
     }
+  }
+
+  /** Shakes hands with a server that will soon be needed. */
+  connectAhead(address: string): void {
+    this.#discardIfFailed(address);
+    this.answered(address);
+    this.#channel(address).getChannel().getConnectivityState(true);
+  }
+
+  /** Keeps a connection ready to a server that a failover would need. Call it every few seconds. */
+  standBy(address: string): void {
+    this.#discardIfFailed(address);
+    const since = this.#troubledAtMs.get(address);
+    if (since === undefined || performance.now() - since >= STANDBY_REDIAL_MS) this.connectAhead(address);
+  }
+
+  #discardIfFailed(address: string): void {
+    const channel = this.#channels.get(address);
+    if (channel?.getChannel().getConnectivityState(false) === connectivityState.TRANSIENT_FAILURE) {
+      this.broken(address, channel);
+    }
+  }
+
+  #channel(address: string): Client {
+    let channel = this.#channels.get(address);
+    if (channel === undefined) {
+      channel = dial(address, this.settings.authorityPem);
+      this.#channels.set(address, channel);
+    }
+    return channel;
   }
 
   close(): void {

@@ -1,8 +1,8 @@
 """Keeps one stream open to whichever server leads a port. Owned by the loop.
 
 A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside it,
-and moves only when one of them opens as the leader. Time is counted in ticks of the loop, so a client that was itself
-held up blames no server.
+which hold them through the election, and moves only when one of them opens as the leader. A busy link keeps connections
+to those copies ready. Time is counted in ticks of the loop, so a client that was itself held up blames no server.
 """
 
 from collections.abc import Sequence
@@ -22,6 +22,9 @@ _SUSPECT_TICKS = ticks(0.4)
 _PING_AGAIN_TICKS = ticks(1)
 _ABANDON_TICKS = ticks(10)
 _EAGER_SEARCH_TICKS = ticks(2)
+# A link with this many outcomes in that time is busy.
+_STANDBY_TICKS = ticks(2)
+_BUSY_OUTCOMES = 200
 # A port that was open may be missing for a moment while its connector is redeployed, and a new token be late.
 _REJECTED_TICKS = ticks(5)
 
@@ -54,6 +57,8 @@ class Link:
         # Servers that were asked in this round of the search. Redirects that run in a circle stop at them.
         self._asked: set[str] = set()
         self._copies: list[str] = []
+        self._standby_in_ticks = _STANDBY_TICKS
+        self._outcomes = 0
         self._ever_opened = False
         self._stopped = False
         self._search_ticks = 0
@@ -87,7 +92,9 @@ class Link:
             if expects_answers or stream.quiet_ticks >= _PING_TICKS:
                 self._stayed_quiet(stream)
             if stream.quiet_ticks < _SUSPECT_TICKS:
+                self._stand_by_if_busy(stream)
                 return
+            self._opening.lost_leader = self._opening.lost_leader or stream.address
         for other in list(self._streams.values()):
             if other is not stream:
                 other.quiet_ticks += 1
@@ -104,6 +111,10 @@ class Link:
 
     def ask_next(self) -> None:
         """Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved."""
+        if self._opening.lost_leader:
+            for address in self._copies:
+                if not self._servers.is_troubled(address):
+                    self._ask(address)
         turn = self._rounds
         self._rounds += 1
         if self._copies and turn % 4 != 3:
@@ -133,7 +144,10 @@ class Link:
             self._note_copies(stream.address, response.opened.fallbacks)
             self._listener.on_opened(response.opened)
         if stream is self._current:
+            self._outcomes += sum(len(run.steps) for run in response.completed)
             self._listener.on_response(response)
+        if response.next_leader and not stream.dropped:
+            self._servers.connect_ahead(response.next_leader)
         if response.HasField("feed") and stream is self._current:
             self._switch_feed(response.feed)
         if response.HasField("redirect"):
@@ -155,6 +169,17 @@ class Link:
             self._feed.close()
         opening = wire.Open(port=self._opening.port, client=self._opening.client, feed=offer)
         self._feed = Feed(self._servers, opening, self._listener, self.wake) if offer.server else None
+
+    def _stand_by_if_busy(self, stream: Stream) -> None:
+        self._standby_in_ticks -= 1
+        if self._standby_in_ticks > 0:
+            return
+        if self._outcomes >= _BUSY_OUTCOMES or self._feed is not None:
+            for address in self._copies:
+                if address != stream.address:
+                    self._servers.stand_by(address)
+        self._standby_in_ticks = _STANDBY_TICKS
+        self._outcomes = 0
 
     def _stayed_quiet(self, stream: Stream) -> None:
         stream.quiet_ticks += 1
@@ -183,6 +208,7 @@ class Link:
     def _settle_on(self, stream: Stream) -> None:
         self._drop_all_but(stream)
         self._current = stream
+        self._opening.lost_leader = ""
         self._asked.clear()
         self._search_ticks = 0
         self._rejected_since = None
@@ -194,11 +220,17 @@ class Link:
         self._servers.learn(named)
 
     def _follow(self, stream: Stream, redirect: wire.Redirect) -> None:
+        was_leader = stream is self._current
         self._drop(stream)
+        if was_leader and redirect.leader:
+            self._opening.lost_leader = ""
         self._rejected_since = None
         self._note_copies(redirect.leader, redirect.fallbacks)
         if not redirect.leader:
             self._trouble = "the port's shard has no leader"
+        elif redirect.leader in self._streams:
+            # Asking the others again is then of use only if that one does not last.
+            self._opening.lost_leader = redirect.leader
         elif self._ask(redirect.leader):
             self._trouble = f"the port's leader, {redirect.leader}, has not answered"
 
@@ -237,5 +269,6 @@ class Link:
             self._servers.leave(stream.channel)
             if stream is self._current:
                 self._current = None
+                self._opening.lost_leader = stream.address
                 self._switch_feed(wire.Feed())
                 self._listener.on_lost()

@@ -12,6 +12,7 @@ from tidelock._options import ClusterOptions
 from tidelock._ticker import Ticker
 
 _REDIAL_SECONDS = 0.25
+_STANDBY_REDIAL_SECONDS = 10
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", 256 << 20),
     ("grpc.enable_retries", 0),
@@ -86,12 +87,36 @@ class Servers:
 
     def broken(self, channel: Channel) -> None:
         """The next stream dials afresh, and so escapes gRPC's back-off. The channel's other streams may run on."""
-        self.silent(channel.address)
-        if self._channels.get(channel.address) is channel:
-            del self._channels[channel.address]
+        address = channel.address
+        if self._channels.get(address) is channel:
+            del self._channels[address]
+            # A first failure may be that of an old socket alone, so only further ones make it wait.
+            self._troubled_at[address] = time.monotonic() - (0 if self.is_troubled(address) else _REDIAL_SECONDS)
+
+    def connect_ahead(self, address: str) -> None:
+        """Shakes hands with a server that will soon be needed."""
+        self._discard_if_failed(address)
+        self.answered(address)
+        self.channel(address).grpc.get_state(try_to_connect=True)
+
+    def stand_by(self, address: str) -> None:
+        """Keeps a connection ready to a server that a failover would need. Call it every few seconds."""
+        self._discard_if_failed(address)
+        since = self._troubled_at.get(address)
+        if since is None or time.monotonic() - since >= _STANDBY_REDIAL_SECONDS:
+            self.connect_ahead(address)
+
+    def _discard_if_failed(self, address: str) -> None:
+        channel = self._channels.get(address)
+        if channel is not None and channel.grpc.get_state() is grpc.ChannelConnectivity.TRANSIENT_FAILURE:
+            self.broken(channel)
+            self._close_if_unused(channel)
 
     def leave(self, channel: Channel) -> None:
         channel.streams -= 1
+        self._close_if_unused(channel)
+
+    def _close_if_unused(self, channel: Channel) -> None:
         if channel.streams == 0 and self._channels.get(channel.address) is not channel:
             self.spawn(channel.grpc.close())
 

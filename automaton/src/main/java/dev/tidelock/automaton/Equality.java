@@ -31,10 +31,12 @@ record Equality(Path left, Path right) {
         CelExpr.CelCall call = expression.callOrDefault();
         if (call.function().equals("_&&_")) {
             call.args().forEach(conjunct -> found.addAll(in(conjunct, variables)));
-        } else if (call.function().equals("_==_")
-                && path(call.args().get(0), variables) instanceof Path left
-                && path(call.args().get(1), variables) instanceof Path right) {
-            found.add(new Equality(left, right));
+        } else if (call.function().equals("_==_")) {
+            Path left = path(call.args().get(0), variables);
+            Path right = path(call.args().get(1), variables);
+            if (left != null && right != null) {
+                found.add(new Equality(left, right));
+            }
         }
         return found;
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.client;
 
 import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Feed;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
@@ -19,14 +20,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one stream open to whichever server leads a port. Owned by the connection's loop.
  *
  * <p>A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside
- * it, and moves only when one of them opens as the leader. So suspecting a busy server costs a few small messages, and
- * nothing is repeated.
+ * it, which hold them through the election, and moves only when one of them opens as the leader. So suspecting a busy
+ * server costs a few small messages, and nothing is repeated. A busy link keeps connections to those copies ready.
  */
 final class Link {
     /** The session above the link. */
@@ -54,6 +56,13 @@ final class Link {
     private static final int ABANDON_TICKS = Loop.ticks(10_000);
 
     private static final int EAGER_SEARCH_TICKS = Loop.ticks(2_000);
+    /** How often it tries a server that has failed, while others have yet to answer. */
+    private static final int RETRY_TICKS = Loop.ticks(600);
+
+    private static final int STANDBY_TICKS = Loop.ticks(2_000);
+    /** With this many outcomes in that time, it stands by. The load so bounds such connections, whatever the clients. */
+    private static final int BUSY_OUTCOMES = 200;
+
     private static final int FIRST_STRAY_TICKS = Loop.ticks(1_000);
     private static final int LONGEST_STRAY_TICKS = Loop.ticks(5_000);
     /** A port that was open may be missing for a moment while its connector is redeployed, and a new token be late. */
@@ -71,6 +80,9 @@ final class Link {
     private @Nullable Stream current;
     private @Nullable FeedStream feed;
     private List<String> copies = List.of();
+    private String lostLeader = "";
+    private int standbyInTicks = STANDBY_TICKS + ThreadLocalRandom.current().nextInt(STANDBY_TICKS);
+    private int outcomes;
     private boolean everOpened;
     private boolean stopped;
     private int searchTicks;
@@ -87,7 +99,7 @@ final class Link {
     }
 
     void start() {
-        askNext();
+        askNext(true);
     }
 
     boolean isWritable() {
@@ -128,7 +140,11 @@ final class Link {
             }
         }
         if (stream != null && stream.quietTicks < SUSPECT_TICKS) {
+            standByIfBusy(stream);
             return;
+        }
+        if (stream != null && lostLeader.isEmpty()) {
+            lostLeader = stream.address;
         }
         for (Stream other : streams()) {
             if (other != stream) {
@@ -140,10 +156,22 @@ final class Link {
         }
         // A server that knows of no leader holds the stream until it does, so then there is no hurry to ask another.
         int ticksPerRound = Loop.ticks(searchTicks < EAGER_SEARCH_TICKS ? 75 : attempts.isEmpty() ? 250 : 1_000);
-        if (searchTicks++ % ticksPerRound == 0) {
+        if (searchTicks % ticksPerRound == 0) {
             asked.clear();
-            askNext();
+            askNext(searchTicks % RETRY_TICKS == 0 || searchTicks >= EAGER_SEARCH_TICKS);
         }
+        searchTicks++;
+    }
+
+    private void standByIfBusy(Stream stream) {
+        if (--standbyInTicks > 0) {
+            return;
+        }
+        if (outcomes >= BUSY_OUTCOMES || feed != null) {
+            copies.stream().filter(copy -> !copy.equals(stream.address)).forEach(servers::standBy);
+        }
+        standbyInTicks = STANDBY_TICKS;
+        outcomes = 0;
     }
 
     void stop() {
@@ -184,16 +212,21 @@ final class Link {
     }
 
     /**
-     * Asks the port's copies in turn, and now and then any server, in case they have all moved. Not often: after a
-     * power cut, every client would shake hands with every server.
+     * Asks the port's copies in turn, or all healthy ones at once if the leader is lost, and now and then any server, in case they have all
+     * moved. Not often: after a power cut, every client would shake hands with every server.
      */
-    private void askNext() {
+    private void askNext(boolean retries) {
         int round = rounds++;
         if (copies.isEmpty()) {
             askOneOf(servers.healthiestFirst(), round);
             return;
         }
-        askOneOf(copies, round);
+        if (!lostLeader.isEmpty()) {
+            copies.stream().filter(copy -> !servers.isTroubled(copy)).forEach(this::ask);
+        }
+        if (retries || attempts.isEmpty()) {
+            askOneOf(copies, round);
+        }
         if (searchTicks >= strayAtTick) {
             strayAtTick = searchTicks + Math.min(searchTicks, LONGEST_STRAY_TICKS);
             List<String> others = servers.healthiestFirst();
@@ -225,6 +258,7 @@ final class Link {
     private void endSearch() {
         List.copyOf(attempts.values()).forEach(Stream::drop);
         asked.clear();
+        lostLeader = "";
         searchTicks = 0;
         strays = 0;
         strayAtTick = FIRST_STRAY_TICKS;
@@ -261,7 +295,9 @@ final class Link {
             call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
-            call.sendMessage(Request.newBuilder().setOpen(open).build());
+            call.sendMessage(Request.newBuilder()
+                    .setOpen(open.toBuilder().setLostLeader(lostLeader))
+                    .build());
         }
 
         @Override
@@ -279,6 +315,9 @@ final class Link {
             }
             quietTicks = 0;
             if (current == this) {
+                for (Completed run : response.getCompletedList()) {
+                    outcomes += run.getStepsCount();
+                }
                 listener.onResponse(response);
             }
             if (dropped) {
@@ -314,7 +353,7 @@ final class Link {
                 case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT -> rejected(TidelockException.of(status));
                 default -> {
                     broke(TidelockException.describe(status));
-                    askNext();
+                    askNext(false);
                 }
             }
         }
@@ -339,6 +378,7 @@ final class Link {
             attempts.remove(address, this);
             if (current == this) {
                 current = null;
+                lostLeader = address;
                 closeFeed();
             }
             call.cancel("the client has moved on", null);
@@ -359,7 +399,11 @@ final class Link {
         }
 
         private void follow(Redirect redirect) {
+            boolean wasLeader = current == this;
             drop();
+            if (wasLeader && !redirect.getLeader().isEmpty()) {
+                lostLeader = "";
+            }
             rejectedSinceTick = -1;
             noteCopies(redirect.getLeader(), redirect.getFallbacksList());
             if (redirect.getLeader().isEmpty()) {
@@ -367,6 +411,9 @@ final class Link {
                 if (!nextLeader.isEmpty()) {
                     ask(nextLeader);
                 }
+            } else if (attempts.containsKey(redirect.getLeader())) {
+                // Asking the others again is then of use only if that one does not last.
+                lostLeader = redirect.getLeader();
             } else if (ask(redirect.getLeader())) {
                 trouble = "the port's leader, " + redirect.getLeader() + ", has not answered";
             }

@@ -2,9 +2,11 @@ package dev.tidelock.client;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +29,11 @@ final class Servers {
     private static final int MAX_MESSAGE_BYTES = 256 << 20;
     private static final int FLOW_WINDOW_BYTES = 8 << 20;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long STANDBY_REDIAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Duration IDLE = Duration.ofSeconds(30);
+    private static final Duration STANDBY_IDLE = Duration.ofHours(1);
+    /** TCP would try ever more seldom, and so be slow to find a server that has come back. */
+    private static final int CONNECT_MILLIS = 3_500;
 
     private final ClusterOptions options;
     private final Loop loop;
@@ -107,22 +115,53 @@ final class Servers {
 
     /**
      * Gives up on a channel, whose other streams may run on. The next stream dials afresh, and so escapes gRPC's
-     * reconnection back-off, which grows to two minutes.
+     * reconnection back-off, which grows to two minutes. A first failure may be that of an old socket alone, so only
+     * further ones make it wait.
      */
     void broken(String address, ManagedChannel channel) {
-        silent(address);
-        channels.remove(address, channel);
+        if (channels.remove(address, channel)) {
+            troubledAtNanos.put(address, System.nanoTime() - (isTroubled(address) ? 0 : REDIAL_NANOS));
+        }
         channel.shutdown();
     }
 
     ManagedChannel channel(String address) {
-        return channels.computeIfAbsent(
-                address, key -> builder(key).executor(loop.executor()).build());
+        return channels.computeIfAbsent(address, key -> dial(key, IDLE));
+    }
+
+    private ManagedChannel dial(String address, Duration idle) {
+        return builder(address)
+                .executor(loop.executor())
+                .idleTimeout(idle.toSeconds(), TimeUnit.SECONDS)
+                .build();
+    }
+
+    /** Keeps a connection ready to a server that a failover would need. Call it every few seconds. */
+    void standBy(String address) {
+        ManagedChannel channel = channels.get(address);
+        ConnectivityState state = channel == null ? ConnectivityState.IDLE : channel.getState(false);
+        Long troubledAt = troubledAtNanos.get(address);
+        if (channel != null && state == ConnectivityState.TRANSIENT_FAILURE) {
+            broken(address, channel);
+        } else if (state == ConnectivityState.READY) {
+            answered(address);
+        } else if (state == ConnectivityState.IDLE
+                && isDiallable(address)
+                && (troubledAt == null || System.nanoTime() - troubledAt >= STANDBY_REDIAL_NANOS)) {
+            if (channel != null) {
+                channel.shutdown();
+            }
+            channels.put(address, dial(address, STANDBY_IDLE));
+            channel(address).getState(true);
+        }
     }
 
     /** Shakes hands with a server that will soon be needed. */
     void connectAhead(String address) {
         if (isDiallable(address)) {
+            if (channel(address).getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+                broken(address, channel(address));
+            }
             answered(address);
             channel(address).getState(true);
         }
@@ -136,7 +175,8 @@ final class Servers {
                 .channelType(Loop.SOCKET_TYPE)
                 .disableRetry()
                 .disableServiceConfigLookUp()
-                .idleTimeout(30, TimeUnit.SECONDS)
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .idleTimeout(IDLE.toSeconds(), TimeUnit.SECONDS)
                 // A fixed window also turns off the pings with which gRPC would size it, one for most messages.
                 .flowControlWindow(FLOW_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES);

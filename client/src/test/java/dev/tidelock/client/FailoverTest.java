@@ -105,6 +105,43 @@ class FailoverTest extends ClientFixture {
     }
 
     @Test
+    void aSearchAsksBothOtherCopiesAndNamesTheLostLeader() throws InterruptedException {
+        PortWriter writer = connection.writer("wire/in");
+        int before = cluster.requests().size();
+        cluster.loseAnswers();
+        putAll(writer, items(0, 1));
+        Thread.sleep(1_500);
+
+        assertThat(cluster.requests().stream().skip(before).filter(Request::hasOpen))
+                .hasSizeGreaterThan(1)
+                .anyMatch(request -> request.getOpen()
+                        .getLostLeader()
+                        .equals(cluster.addresses().get(0)));
+        assertThat(cluster.connectionsAccepted(1)).isOne();
+        assertThat(cluster.connectionsAccepted(2)).isOne();
+        cluster.elect(0);
+    }
+
+    @Test
+    void aBusySessionFailsOverOnAConnectionThatItHadReady() throws InterruptedException {
+        PortWriter writer = connection.writer("queue/in");
+        PortReader reader = connection.reader("queue/out");
+        int before = cluster.requests().size();
+        for (int i = 0; i < 3_000 && cluster.connectionsAccepted(1) == 0; i++) {
+            List<CompletableFuture<Outcome>> puts = putAll(writer, items(0, 10));
+            puts.forEach(put -> reader.take());
+            Thread.sleep(10);
+        }
+        assertThat(cluster.requests().stream().skip(before)).noneMatch(Request::hasOpen);
+        assertThat(cluster.connectionsAccepted(1)).isOne();
+
+        cluster.elect(1);
+
+        assertThat(writer.put(item(1))).isInstanceOf(Outcome.Completed.class);
+        assertThat(cluster.connectionsAccepted(1)).isOne();
+    }
+
+    @Test
     void anUnknownPutIsSettledByRepeatingIt() {
         PortWriter writer = connection.writer("queue/in");
         cluster.loseAnswers();

@@ -25,7 +25,7 @@ public interface Member extends Venue, AutoCloseable {
     /** The clients that are served here, so that their connectors can be run near them. */
     Audience audience();
 
-    /** Runs {@code drill} once, and waits for it, if this server is about to take over a busy shard while still cold. */
+    /** Runs {@code drill}, as often as it pays, before this server takes over a busy shard while still cold. */
     void onWarmUp(Runnable drill);
 
     /** Never blocks. */

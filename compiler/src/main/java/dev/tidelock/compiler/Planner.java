@@ -33,7 +33,7 @@ public final class Planner {
         return plan(name, deployment, connector, rules, slots, null);
     }
 
-    /** @param home the shard for all regions that no rule touches, or null to place them wherever is best */
+    /** Puts all regions that no rule touches on the shard {@code home} or, if that is null, wherever is best. */
     public static Plan plan(
             String name,
             long deployment,

@@ -4,7 +4,7 @@ import java.util.concurrent.Executor;
 
 /**
  * The thread that owns a server's sockets and its copies' Raft state. Each cycle reads the sockets, runs tasks and
- * alarms, runs the strands, and then flushes. Any thread may call these methods.
+ * alarms, and then the strands. It flushes after each stage. Any thread may call these methods.
  */
 public interface Loop extends Executor {
     long NEVER = Long.MAX_VALUE;
@@ -16,7 +16,7 @@ public interface Loop extends Executor {
     @Override
     void execute(Runnable task);
 
-    /** From the loop only: runs a task when the present cycle's other work is done. */
+    /** From the loop only: runs a task when the work of the present stage of the cycle is done. */
     void atEndOfCycle(Runnable task);
 
     /** An alarm that is not set. Its action runs on the loop. Each cycle looks at every alarm, so keep them few. */

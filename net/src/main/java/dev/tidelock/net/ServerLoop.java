@@ -29,8 +29,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The real {@link Loop}, which is also a Netty event loop. Netty's own cannot change threads, as a {@link Driver} needs. */
 public final class ServerLoop extends AbstractScheduledEventExecutor implements IoEventLoop, Loop {
-    /** A cycle with more work than this leaves the rest until it has flushed and read again. */
-    private static final long CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** Strands with more work than this leave the rest until the loop has flushed and read again. */
+    private static final long STRANDS_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final int TASKS_AT_A_TIME = 4096;
 
@@ -112,29 +112,52 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
         }
         while (!stopping) {
             io.run(sleep);
-            long beganNanos = nowNanos();
             fetchFromScheduledTaskQueue(tasks);
-            alarms.ring(beganNanos, tasks::add);
+            alarms.ring(nowNanos(), tasks::add);
+            runWaitingTasks();
+            // Before the strands, so that a follower's disk and its replies do not wait for this server's engine.
+            flush();
+            if (!runStrands()) {
+                return;
+            }
+            // Before what the strands' tasks have set off, which is mostly many small writes to clients.
+            flush();
             runTasks();
-            for (Runnable batch; (batch = readyStrands.poll()) != null; ) {
-                if (!driver.lend(batch)) {
-                    return;
-                }
-                runTasks();
-                if (nowNanos() - beganNanos > CYCLE_NANOS) {
-                    break;
-                }
-            }
-            for (int left = atEndOfCycle.size(); left > 0; left--) {
-                safeExecute(atEndOfCycle.remove());
-            }
+            flush();
         }
         finish();
     }
 
+    /** Returns whether this thread still has the loop. */
+    private boolean runStrands() {
+        long untilNanos = nowNanos() + STRANDS_NANOS;
+        for (Runnable strand; nowNanos() < untilNanos && (strand = readyStrands.poll()) != null; ) {
+            if (!driver.lend(strand)) {
+                return false;
+            }
+            runWaitingTasks();
+        }
+        return true;
+    }
+
+    private void flush() {
+        for (int left = atEndOfCycle.size(); left > 0; left--) {
+            safeExecute(atEndOfCycle.remove());
+        }
+    }
+
+    /** Leaves the tasks that these submit. */
+    private void runWaitingTasks() {
+        runTasks(Math.min(tasks.size(), TASKS_AT_A_TIME));
+    }
+
     private void runTasks() {
+        runTasks(TASKS_AT_A_TIME);
+    }
+
+    private void runTasks(int most) {
         Runnable task;
-        for (int left = TASKS_AT_A_TIME; left > 0 && (task = tasks.poll()) != null; left--) {
+        for (int left = most; left > 0 && (task = tasks.poll()) != null; left--) {
             safeExecute(task);
         }
     }

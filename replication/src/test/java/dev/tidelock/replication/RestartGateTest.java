@@ -10,6 +10,7 @@ import dev.tidelock.replication.GroupStatus.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -205,6 +206,44 @@ class RestartGateTest extends ClusterTest {
         cluster.kill("b");
         cluster.proxy.heal();
         cluster.commit(10);
+        cluster.assertAllAgree();
+    }
+
+    @Test
+    void aCopyKeepsItsPromiseWhileNeitherHolderCanFreeIt() throws IOException {
+        pairAAndB();
+        cluster.proxy.cut((from, to) -> !Set.of("a", "c").containsAll(List.of(from, to)));
+        eventually(() -> assertThat(cluster.leaders()).isEmpty());
+        Await.throughout(
+                Duration.ofSeconds(3), () -> assertThat(cluster.leaders()).isEmpty());
+        cluster.proxy.heal();
+        cluster.assertAllAgree();
+    }
+
+    @Test
+    void aPromiseRemembersWhatOnlyTheAbsentCopyStillHas() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.assertAllAgree();
+        String leader = cluster.leader().id();
+        String behind = cluster.others(leader).getFirst();
+        String absent = cluster.others(leader).getLast();
+        cluster.proxy.isolate(behind);
+        cluster.commit(10);
+        cluster.mute(leader);
+        cluster.kill(absent);
+        cluster.proxy.heal();
+        Await.throughout(
+                Duration.ofSeconds(3),
+                () -> assertThat(cluster.server(behind).ledger().numbers()).isEmpty());
+
+        cluster.stop(leader);
+        cluster.wipe(leader);
+        cluster.unmute();
+        cluster.start(leader);
+        eventually(() -> assertThat(cluster.status(leader).role()).isEqualTo(Role.CATCHING_UP));
+        Await.throughout(
+                Duration.ofSeconds(2), () -> assertThat(cluster.leaders()).isEmpty());
+        cluster.start(absent);
         cluster.assertAllAgree();
     }
 

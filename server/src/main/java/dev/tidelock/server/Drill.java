@@ -44,20 +44,26 @@ final class Drill {
     private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
     private static final String NAME = "drill";
 
-    /** A step within a shard, a step across a cut, and a buffer of each kind. */
+    /** The compiler leaves out what it has not seen, so this has choices, cuts and buffers of each kind. */
     private static final String TREO = """
-            import reo.fifo; import reo.filter; import reo.sync;
-            drill(in, out, kept, near, far, sent) {
-              filter<"value.number >= 0">(in, hub) sync(hub, out) fifo<64>(hub, kept)
-              sync(near, far) fifo<64>(near, sent)
+            import reo.fifo; import reo.fifo1; import reo.filter; import reo.sync; import reo.xrouter;
+            screen(a, b) { filter<"value.number > 4">(a, b) filter<"value.number <= 4">(a, b) }
+            drill(in, out, too, kept, near, beside, far, sent, job, left, right) {
+              screen(in, hub) sync(hub, out) sync(hub, too) fifo<1024>(hub, kept)
+              screen(near, fork) sync(fork, beside) sync(fork, far) fifo<1024>(fork, sent)
+              fifo<64>(job, queue) xrouter(queue, one, two) fifo1(one, on) fifo1(on, left) fifo1(two, right)
             }""";
 
     private static final List<PlacementRule> PLACEMENT = List.of(
             new PlacementRule("near", "a", null, false),
+            new PlacementRule("beside", "a", null, false),
             new PlacementRule("far", "b", null, false),
             new PlacementRule("sent", "b", null, false));
-    private static final int WRITERS_A_PORT = 4;
-    private static final int ROUNDS = 600;
+    private static final List<String> INPUTS = List.of("in", "near", "near", "job");
+    private static final List<String> OUTPUTS = List.of("out", "too", "kept", "beside", "far", "sent", "left", "right");
+    private static final int ROUNDS = 300;
+    private static final int LARGEST_BATCH = 48;
+    private static final String TEXT = "made up ".repeat(60);
     private static final Duration LONGEST = Duration.ofSeconds(5);
 
     /** Leaves the processor to the compiler, and to the real copies. */
@@ -117,7 +123,7 @@ final class Drill {
     }
 
     private void practise(ClusterOptions options) {
-        for (String port : List.of("out", "kept", "far", "sent")) {
+        for (String port : OUTPUTS) {
             connect(options).reader(NAME + "/" + port).subscribe(new Callback() {
                 @Override
                 public void onOutcome(Outcome outcome) {
@@ -128,17 +134,17 @@ final class Drill {
                 public void onError(long seq, TidelockException error) {}
             });
         }
-        List<PortWriter> writers = new ArrayList<>();
-        for (int i = 0; i < WRITERS_A_PORT; i++) {
-            writers.add(connect(options).writer(NAME + "/in"));
-            writers.add(connect(options).writer(NAME + "/near"));
-        }
+        List<PortWriter> writers = INPUTS.stream()
+                .map(port -> connect(options).writer(NAME + "/" + port))
+                .toList();
         Deadline deadline = Deadline.after(LONGEST);
         for (int round = 0; round < ROUNDS && !deadline.passed() && !Waiting.stopping(); round++) {
-            Payload item = Payload.json("{\"text\": \"made up\", \"number\": " + round + "}");
-            CompletableFuture<?>[] puts =
-                    writers.stream().map(writer -> writer.putAsync(item)).toArray(CompletableFuture<?>[]::new);
-            Waiting.done(CompletableFuture.allOf(puts), deadline.left());
+            List<CompletableFuture<?>> puts = new ArrayList<>();
+            for (int i = 0; i <= round % LARGEST_BATCH; i++) {
+                Payload item = Payload.json("{\"text\": \"" + TEXT + "\", \"number\": " + (round + i) % 10 + "}");
+                writers.forEach(writer -> puts.add(writer.putAsync(item)));
+            }
+            Waiting.done(CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new)), deadline.left());
             Waiting.sleep(REST);
         }
     }

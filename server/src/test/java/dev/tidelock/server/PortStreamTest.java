@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import io.grpc.CallOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -198,6 +200,29 @@ class PortStreamTest {
             assertThat(stream.next().getRedirect().getLeader())
                     .isEqualTo(winner.self().address());
         } finally {
+            winner.stopServer();
+        }
+    }
+
+    @Test
+    void aClientIsSentBackToTheLeaderThatItLostOnlyIfNoOtherComes() throws Exception {
+        StubMember lost = StubMember.start("s2");
+        StubMember winner = StubMember.start("s3");
+        member.follow(lost);
+        var open = Open.newBuilder()
+                .setPort("orders/in")
+                .setClient("c")
+                .setLostLeader(lost.self().address());
+        try (RawStream first = new RawStream(member.self().address(), open, CallOptions.DEFAULT)) {
+            assertThat(first.next().getRedirect().getLeader()).isEqualTo(open.getLostLeader());
+            try (RawStream second = new RawStream(member.self().address(), open, CallOptions.DEFAULT)) {
+                Thread.sleep(300);
+                member.follow(winner);
+                assertThat(second.next().getRedirect().getLeader())
+                        .isEqualTo(winner.self().address());
+            }
+        } finally {
+            lost.stopServer();
             winner.stopServer();
         }
     }

@@ -42,6 +42,11 @@ class TopTest {
             });
             assertThat(cli.ok("top", "--by=fill", "--rows=1").out()).contains("CONNECTOR", "SERVER");
             bench.join();
+            double bytes = 0;
+            for (var server : cluster.servers()) {
+                bytes += cluster.metric(server.id(), "buffer_bytes{connector=\"full\"}");
+            }
+            assertThat(bytes).isEqualTo(30);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.balance;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.balance.Planner.Tolerance;
@@ -24,7 +25,10 @@ public final class Balancer {
     /** So long must something be clearly amiss before anything is done. */
     private static final double AMISS_SECONDS = 2;
 
-    /** So long after the last decision, the cluster counts as balanced. */
+    /** If this many changes are needed at once, or a new leader, the load has shifted, and the whole cluster is evened out closely. */
+    private static final int UPHEAVAL = 3;
+
+    /** So long after the last decision of that, the cluster counts as balanced. */
     private static final double SETTLING_SECONDS = 12;
 
     /** A server that has not answered for this long is given nothing, and a shard's leader is no longer known. */
@@ -52,6 +56,7 @@ public final class Balancer {
     private record Heard(double at, int machineCores, Set<Integer> led) {}
 
     private final Demands demands = new Demands();
+    private final Corrections corrections = new Corrections();
     private final Speeds speeds = new Speeds();
     private final Rests<PartName> partRests = new Rests<>(8);
     private final Rests<Integer> shardRests = new Rests<>(20);
@@ -62,27 +67,33 @@ public final class Balancer {
     private final Deque<Entry> recent = new ArrayDeque<>();
     private @Nullable Picture picture;
     private double reviewed = Double.NaN;
-    private double lastCalm = Double.NaN;
-    private double lastDecided = Double.NEGATIVE_INFINITY;
+    private double amissSince = Double.POSITIVE_INFINITY;
+    private double lastUpheaval = Double.NEGATIVE_INFINITY;
 
     /** Takes in the servers' measurements, and returns what to do. Each decision must be {@linkplain #ended ended}. */
     public synchronized List<Decision> review(Catalog catalog, Map<String, ServerLoad> loads, double now) {
         note(catalog, loads, now);
         Picture seen = draw(catalog, now);
         picture = seen;
-        if (now - lastDecided > SETTLING_SECONDS || !catalog.balancing()) {
-            if (!catalog.balancing()
-                    || Double.isNaN(lastCalm)
-                    || Planner.plan(seen, Tolerance.WIDE).isEmpty()) {
-                lastCalm = now;
-            }
-            if (now - lastCalm <= AMISS_SECONDS) {
+        List<Decision> decisions = catalog.balancing() ? decide(seen, now) : List.of();
+        decisions.forEach(decision -> begin(decision, now));
+        return decisions;
+    }
+
+    private List<Decision> decide(Picture seen, double now) {
+        if (now - lastUpheaval > SETTLING_SECONDS) {
+            List<Decision> needed = Planner.plan(seen, Tolerance.WIDE);
+            amissSince = needed.isEmpty() ? Double.POSITIVE_INFINITY : Math.min(amissSince, now);
+            if (now - amissSince < AMISS_SECONDS) {
                 return List.of();
+            }
+            amissSince = Double.POSITIVE_INFINITY;
+            if (needed.size() < UPHEAVAL && needed.stream().noneMatch(Decision.Lead.class::isInstance)) {
+                return needed;
             }
         }
         List<Decision> decisions = Planner.plan(seen, Tolerance.NARROW);
-        decisions.forEach(decision -> begin(decision, now));
-        lastCalm = now;
+        lastUpheaval = decisions.isEmpty() ? lastUpheaval : now;
         return decisions;
     }
 
@@ -137,7 +148,6 @@ public final class Balancer {
         if (decision instanceof Decision.Move move) {
             disturbedUntil.put(move.connector(), Double.POSITIVE_INFINITY);
         }
-        lastDecided = now;
     }
 
     private void note(Catalog catalog, Map<String, ServerLoad> loads, double now) {
@@ -155,7 +165,27 @@ public final class Balancer {
             }
         });
         speeds.note(machines, seconds);
+        // While parts move, the picture and the measurements are of different moments.
+        if (picture != null && underWay.isEmpty() && disturbedUntil.isEmpty()) {
+            correct(picture, machines, seconds);
+        }
         demands.note(catalog, loads.values(), disturbedUntil.keySet(), seconds);
+    }
+
+    private void correct(Picture last, Map<String, List<Usage>> machines, double seconds) {
+        Map<String, Double> reckoned = new HashMap<>();
+        new Scales(last)
+                .machines()
+                .forEach(machine -> reckoned.put(
+                        machine.name, machine.cores - last.corrections().getOrDefault(machine.name, 0.0)));
+        corrections.note(
+                reckoned,
+                Maps.transformValues(
+                        machines,
+                        servers -> servers.stream()
+                                .mapToDouble(usage -> usage.cpu() - usage.compiling())
+                                .sum()),
+                seconds);
     }
 
     private Picture draw(Catalog catalog, double now) {
@@ -177,6 +207,7 @@ public final class Balancer {
         return new Picture(
                 catalog,
                 capacities,
+                corrections.all(),
                 Set.copyOf(heard.keySet()),
                 leaders,
                 Map.copyOf(demands.all()),

@@ -29,9 +29,14 @@ final class Leads {
                 });
     }
 
-    /** Whether a rule says where the part runs. */
+    /** Whether it matters where the part runs. */
     static boolean isTied(Piece piece) {
         Layout.Ties ties = piece.place.ties();
-        return ties == null || ties.site() || ties.spread();
+        return ties == null || ties.site() || ties.spread() || isHub(piece);
+    }
+
+    /** It was deployed at a site that is quick to reach from its neighbours', and their steps wait for it. */
+    static boolean isHub(Piece piece) {
+        return piece.place.neighbours().size() > 1;
     }
 }

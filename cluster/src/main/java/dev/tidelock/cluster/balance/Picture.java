@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * All that a decision rests on.
  *
  * @param capacities by machine, in cores
+ * @param corrections by machine, the cores to add to what its traffic is reckoned to take
  * @param present the servers that have answered lately
  * @param leaders by shard, where one is known
  * @param underWay decisions that the catalog may not show yet
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 record Picture(
         Catalog catalog,
         Map<String, Double> capacities,
+        Map<String, Double> corrections,
         Set<String> present,
         Map<Integer, String> leaders,
         Map<PartName, Demand> demands,

@@ -25,14 +25,16 @@ final class Planner {
     /**
      * How much unevenness is let be. The gap between the two keeps noise from causing moves.
      *
-     * @param band how far above the aim a machine's strain may be
+     * @param band how far above the aim a machine's strain may be, as a factor
+     * @param slack and how much more, so that the band is tighter where machines are busy
      * @param leastRelief the share of a machine's work that a change must be worth
+     * @param toll a change pauses what it moves, so it must also be worth this share of that
      */
-    record Tolerance(double band, double leastRelief) {
+    record Tolerance(double band, double slack, double leastRelief, double toll) {
         /** To begin moving. */
-        static final Tolerance WIDE = new Tolerance(1.3, 0.05);
+        static final Tolerance WIDE = new Tolerance(1.12, 0.055, 0.04, 0.4);
         /** To go on, once begun. */
-        static final Tolerance NARROW = new Tolerance(1.1, 0.015);
+        static final Tolerance NARROW = new Tolerance(1.04, 0.02, 0.015, 0.15);
     }
 
     static final int CHANGES_AT_ONCE = 24;
@@ -44,8 +46,11 @@ final class Planner {
     /** Nor has one with less than this share of what a single part must put on some machine. */
     private static final double BESIDE_LARGEST = 0.4;
 
-    /** A change pauses what it moves, so it must be worth this share of that. */
-    private static final double TOLL = 0.2;
+    /** A machine this far above the best that the busiest can be brought to pays the lower toll at once. */
+    private static final double URGENT = 1.3;
+
+    /** The share of a part's work that it is worth to have it near its clients. */
+    private static final double NEARNESS = 0.2;
 
     /** A change of leader pauses a whole shard, and must leave the new leader's machine this far below the old. */
     private static final double LEAD_MARGIN = 0.8;
@@ -75,6 +80,8 @@ final class Planner {
     private final double mean;
     /** The strain to aim for. */
     private final double level;
+    /** No placement can bring the busiest machine below this. */
+    private final double attainable;
 
     private final List<Decision> decisions = new ArrayList<>();
     private final Set<String> takenConnectors;
@@ -94,13 +101,14 @@ final class Planner {
                 .max()
                 .orElse(0);
         level = Math.max(EASY, Math.max(mean, BESIDE_LARGEST * largestPart / scales.largestCapacity()));
+        attainable = Math.max(level, largestPart / scales.largestCapacity());
         takenConnectors = new HashSet<>(picture.disturbed());
         picture.underWay().forEach(this::reserve);
     }
 
     /** Changes that may all be made at once. */
     static List<Decision> plan(Picture picture, Tolerance tolerance) {
-        Planner planner = new Planner(picture, tolerance);
+        Planner planner = new Planner(EngineLimit.applyTo(picture), tolerance);
         planner.returnLeads();
         planner.relieveMachines();
         planner.tidy();
@@ -125,6 +133,7 @@ final class Planner {
 
     private void relieveMachines() {
         Set<Machine> open = new LinkedHashSet<>(scales.machines());
+        open.removeIf(machine -> !machine.working);
         while (hasRoom()) {
             Machine busiest = open.stream()
                     .max(Comparator.comparingDouble(Machine::strain))
@@ -175,6 +184,10 @@ final class Planner {
             if (!group.head.equals(machine) || group.pieces.isEmpty() || !mayChangeLeader(group)) {
                 continue;
             }
+            // If even following it would overload the machine, its parts must leave anyway, and would be paused twice.
+            if (toBeat > 0 && group.following / machine.capacity > EASY / 2) {
+                continue;
+            }
             // A successor that several parts overload would only have to pass them on.
             double bearable = group.pieces.stream()
                                     .filter(piece -> Costs.talks(piece.uses()))
@@ -188,7 +201,7 @@ final class Planner {
                 }
                 double relief = (scales.stress() - withLeader(group, server, scales::stress)) / machine.price();
                 double strain = withLeader(group, server, scales.machineOf(server)::strain);
-                if (relief > Math.max(most, TOLL * group.leading)
+                if (relief > Math.max(most, toll(machine) * group.leading)
                         && strain <= Math.min(LEAD_MARGIN * machine.strain(), bearable)) {
                     chosen = group;
                     successor = server;
@@ -203,8 +216,8 @@ final class Planner {
     }
 
     private @Nullable Option bestMove(Piece piece, Machine machine) {
-        double share = piece.group.head.equals(machine) ? piece.leading : piece.following;
-        double least = Math.max(tolerance.leastRelief() * machine.cores, TOLL * share);
+        double toll = toll(machine) * (piece.group.head.equals(machine) ? piece.leading : piece.following);
+        double least = Math.max(tolerance.leastRelief() * machine.cores, toll);
         double strain = machine.strain();
         Option best = null;
         for (Group to : targets(piece)) {
@@ -244,12 +257,12 @@ final class Planner {
         double allowed = Math.max(limit(Tolerance.NARROW), piece.group.head.strain());
         return withMove(piece, to, to.head::strain) <= allowed
                 && withMove(piece, to, scales::stress) - scales.stress()
-                        <= Tolerance.NARROW.leastRelief() * Math.pow(allowed, 4) + sharedFairly(piece, to);
+                        <= Tolerance.NARROW.leastRelief() * Math.pow(allowed, 4) + worthOfNearness(piece, to);
     }
 
-    /** The stress that the part would add to a machine that is just within the band. */
-    private double sharedFairly(Piece piece, Group to) {
-        return Math.pow(limit(Tolerance.NARROW), 3) * 4 * TOLL * piece.leading / to.head.capacity;
+    /** In stress, on a machine that is just within the band. */
+    private double worthOfNearness(Piece piece, Group to) {
+        return Math.pow(limit(Tolerance.NARROW), 3) * 4 * NEARNESS * piece.leading / to.head.capacity;
     }
 
     private void moveToBest(Piece piece, List<Group> targets, String reason) {
@@ -291,7 +304,8 @@ final class Planner {
         }
         return targets.stream()
                 .filter(to -> Mobility.allows(picture.catalog(), piece.deployment.layout(), piece.place, to.shard)
-                        && (to.shard.lentTo() == null || !Leads.isTied(piece)))
+                        && (to.shard.lentTo() == null || !Leads.isTied(piece))
+                        && (!Leads.isHub(piece) || to.shard.site().equals(piece.group.shard.site())))
                 .toList();
     }
 
@@ -358,8 +372,12 @@ final class Planner {
         return Objects.requireNonNull(leader).site();
     }
 
+    private double toll(Machine machine) {
+        return (machine.strain() > URGENT * attainable ? Tolerance.NARROW : tolerance).toll();
+    }
+
     private double limit(Tolerance allowed) {
-        return level * allowed.band();
+        return level * allowed.band() + allowed.slack();
     }
 
     private boolean hasRoom() {

@@ -108,6 +108,7 @@ final class Scales {
                 .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                 .forEach(this::addPieces);
         groups.values().forEach(group -> chargeGroup(group, 1));
+        machines().forEach(machine -> charge(machine, picture.corrections().getOrDefault(machine.name, 0.0)));
         picture.underWay().forEach(this::apply);
     }
 

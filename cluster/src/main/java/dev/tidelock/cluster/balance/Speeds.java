@@ -11,11 +11,14 @@ final class Speeds {
     /** Machines that are this close to the usual one count as its equal. */
     private static final double NOTABLY_SLOW = 0.75;
 
+    /** A machine that was slow must be this close before it recovers. */
+    private static final double WELL = 0.9;
+
     private static final double SLOWEST = 0.2;
     private static final double SMOOTHING_SECONDS = 4;
 
     /** A slow machine shows it less once it has less work, so it earns its good name back only over this time. */
-    private static final double FORGIVING_SECONDS = 300;
+    private static final double FORGIVING_SECONDS = 90;
 
     /** The waits of a nearly idle server say little, so they are taken as a share of this many cores more. */
     private static final double IDLE_CORES = 0.05;
@@ -26,6 +29,15 @@ final class Speeds {
     /** How long servers that fill their machine wait for a core, for each second that they run. */
     private static final double OWN_WAITS = 0.7;
 
+    /** Servers that compile this much crowd themselves out, and that soon passes. */
+    private static final double COLD_CORES = 0.2;
+
+    /** Steal is the one loss that is measured directly, so it counts even when it is small, in steps of this. */
+    private static final double STEAL_STEP = 0.05;
+
+    private static final double STEAL_SECONDS = 15;
+
+    private final Map<String, Double> steal = new HashMap<>();
     private final Map<String, Double> smoothed = new HashMap<>();
     private final Map<String, Double> speeds = new HashMap<>();
 
@@ -37,19 +49,30 @@ final class Speeds {
         Map<String, Double> granted = new HashMap<>();
         machines.forEach((machine, servers) -> granted.put(machine, granted(servers)));
         double usual = Math.max(SLOWEST, Quantiles.median().compute(granted.values()));
+        double usualSteal = Quantiles.median()
+                .compute(machines.values().stream()
+                        .map(servers -> servers.getFirst().stolen())
+                        .toList());
+        machines.forEach((machine, servers) -> {
+            double before = steal.getOrDefault(machine, 0.0);
+            double beyond = servers.getFirst().stolen() - usualSteal;
+            steal.put(machine, before - Math.expm1(-seconds / STEAL_SECONDS) * (beyond - before));
+        });
         // Limited, so that one long pause cannot make a machine slow.
         double weight = Math.min(seconds / SMOOTHING_SECONDS, 1 - NOTABLY_SLOW);
         granted.forEach((machine, share) -> {
             double before = smoothed.getOrDefault(machine, 1.0);
             double now = before + weight * (Math.clamp(share / usual, SLOWEST, 1) - before);
             smoothed.put(machine, now);
-            double forgiven = Math.min(1, of(machine) + seconds / FORGIVING_SECONDS);
-            speeds.put(machine, now < NOTABLY_SLOW ? Math.min(now, forgiven) : forgiven);
+            double speed = speeds.getOrDefault(machine, 1.0);
+            double forgiven = Math.min(1, speed + seconds / FORGIVING_SECONDS);
+            speeds.put(machine, now < NOTABLY_SLOW ? Math.min(now, forgiven) : now > WELL ? forgiven : speed);
         });
     }
 
     double of(String machine) {
-        return speeds.getOrDefault(machine, 1.0);
+        double stolen = STEAL_STEP * Math.floor(steal.getOrDefault(machine, 0.0) / STEAL_STEP);
+        return Math.max(SLOWEST, Math.min(speeds.getOrDefault(machine, 1.0), 1 - stolen));
     }
 
     /** The share of the time that its servers asked for which the machine gave them. */
@@ -61,6 +84,7 @@ final class Speeds {
         // A busy machine makes its own servers wait. That would follow the work to any other machine.
         double ownShare = Math.min(1, NETWORK_FACTOR * cpu / any.machineCores());
         double uncrowded = Math.min(1, (1 + OWN_WAITS * ownShare * ownShare) / (1 + waiting / (cpu + IDLE_CORES)));
-        return Math.min(uncrowded * (1 - any.stolen()), 1 - stalled);
+        boolean cold = servers.stream().mapToDouble(Usage::compiling).sum() > COLD_CORES;
+        return Math.min((cold ? 1 : uncrowded) * (1 - any.stolen()), 1 - stalled);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.replication.StateMachine;
@@ -57,29 +58,31 @@ public final class CatalogMachine implements StateMachine {
 
     @Override
     public void restore(InputStream snapshot) throws IOException {
-        add(Catalog.EMPTY, Codec.read(ByteString.readFrom(snapshot), Entry.class));
+        Entry whole = Codec.read(ByteString.readFrom(snapshot), Entry.class);
+        add(Catalog.EMPTY, whole);
+        definitions.keySet().retainAll(whole.definitions().keySet());
     }
 
     private void add(Catalog base, Entry entry) {
         Catalog next = base.merge(entry.delta());
         definitions.putAll(entry.definitions());
-        if (!entry.delta().deployments().rows().isEmpty()) {
-            definitions.keySet().retainAll(layoutsInUse(next));
+        for (String connector : entry.delta().deployments().rows().keySet()) {
+            Sets.difference(layoutsInUse(base, connector), layoutsInUse(next, connector))
+                    .forEach(definitions::remove);
         }
         catalog = next;
         view.adopt(next);
     }
 
-    private static Set<Long> layoutsInUse(Catalog catalog) {
+    private static Set<Long> layoutsInUse(Catalog catalog, String connector) {
         Set<Long> used = new HashSet<>();
-        catalog.deployments().stream()
-                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
-                .forEach(deployment -> {
-                    used.add(deployment.layout().id());
-                    if (deployment.other() != null) {
-                        used.add(deployment.other().id());
-                    }
-                });
+        Deployment deployment = catalog.deployed(connector);
+        if (deployment != null) {
+            used.add(deployment.layout().id());
+            if (deployment.other() != null) {
+                used.add(deployment.other().id());
+            }
+        }
         return used;
     }
 

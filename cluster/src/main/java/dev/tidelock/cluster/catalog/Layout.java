@@ -98,7 +98,7 @@ public record Layout(
         return new Layout(id, digest, size, parts, ports, fragments, buffers, server);
     }
 
-    /** @param ties by origin */
+    /** Gives each part the ties that are listed under its origin. */
     public Layout withTies(Map<Integer, Ties> ties) {
         List<PartPlace> tied = parts.stream()
                 .map(part -> new PartPlace(

@@ -1,18 +1,21 @@
 package dev.tidelock.cluster.catalog;
 
-import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
-/** An immutable map whose rows remember when they last changed. Rows are never deleted, so a delta is just rows. */
+/**
+ * An immutable map whose rows remember when they last changed. Rows are never deleted, so a delta is just rows. Versions
+ * share their unchanged rows, or replaying a log of n deploys would take n² steps.
+ */
 public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
     /** {@code stamp} is the version of the catalog that wrote the value. */
     public record Row<V>(long stamp, V value) {}
 
     public Table {
-        rows = Collections.unmodifiableMap(new TreeMap<>(rows));
+        rows = rows instanceof TreePMap ? rows : TreePMap.from(rows);
     }
 
     static <K extends Comparable<K>, V> Table<K, V> empty() {
@@ -42,12 +45,7 @@ public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
     }
 
     Table<K, V> merge(Table<K, V> delta) {
-        if (delta.rows.isEmpty()) {
-            return this;
-        }
-        Map<K, Row<V>> merged = new TreeMap<>(rows);
-        merged.putAll(delta.rows);
-        return new Table<>(merged);
+        return delta.rows.isEmpty() ? this : new Table<>(((TreePMap<K, Row<V>>) rows).plusAll(delta.rows));
     }
 
     Table<K, V> stamped(long version) {

@@ -17,6 +17,7 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -77,7 +78,7 @@ final class Inheritance {
 
     /** In the order in which they must arrive. */
     List<Consignment> consignments(int shard) {
-        return moves.getOrDefault(shard, new TreeMap<>()).entrySet().stream()
+        return moves.getOrDefault(shard, Collections.emptySortedMap()).entrySet().stream()
                 .map(leg -> new Consignment(leg.getKey().source(), leg.getValue()))
                 .toList();
     }

@@ -51,7 +51,7 @@ public final class Audience {
         }
         Map<Seat, String> sites = new HashMap<>();
         counts.forEach((seat, all) -> all.entrySet().stream()
-                .filter(site -> !site.getElement().isEmpty() && site.getCount() >= MOST * all.size())
+                .filter(site -> !"".equals(site.getElement()) && site.getCount() >= MOST * all.size())
                 .forEach(site -> sites.put(seat, site.getElement())));
         return sites;
     }

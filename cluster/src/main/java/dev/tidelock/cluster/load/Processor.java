@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.net.StallLog;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
@@ -26,6 +28,9 @@ final class Processor {
 
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final Path MACHINE = Path.of("/proc/stat");
+    /** As Linux shortens "C2 CompilerThread0". */
+    private static final String COMPILER_NAME = "CompilerThre";
+
     private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
     /** Columns of the machine's ticks: user, nice, system, interrupts and soft interrupts; and steal. */
@@ -42,13 +47,20 @@ final class Processor {
 
     /** Running totals. */
     record Totals(
-            long cpuNanos, long engineNanos, long waitingNanos, long busyTicks, long stealTicks, long stallNanos) {
+            long cpuNanos,
+            long compilingNanos,
+            long engineNanos,
+            long waitingNanos,
+            long busyTicks,
+            long stealTicks,
+            long stallNanos) {
         Usage since(Totals before, double seconds) {
             double nanos = seconds * 1e9;
             double steal = stealTicks - before.stealTicks;
             return new Usage(
                     MACHINE_CORES,
                     (cpuNanos - before.cpuNanos) / nanos,
+                    (compilingNanos - before.compilingNanos) / nanos,
                     (engineNanos - before.engineNanos) / nanos,
                     (waitingNanos - before.waitingNanos) / nanos,
                     steal / (steal + busyTicks - before.busyTicks + IDLE_TICKS * seconds),
@@ -56,19 +68,23 @@ final class Processor {
         }
     }
 
+    private record Times(boolean compiler, long ranNanos, long waitedNanos) {}
+
     private final AtomicLong stallNanos = new AtomicLong();
 
     // Guarded by this.
-    private Map<Path, Long> waitsByThread = Map.of();
+    private Map<Path, Times> threadTimes = Map.of();
+    private long compilingNanos;
     private long waitingNanos;
     private Deadline watchUntil = Deadline.after(Duration.ZERO);
     private boolean watching;
 
     synchronized Totals read(long engineNanos) {
-        addWaits();
+        addThreads();
         List<String> ticks = words(MACHINE);
         return new Totals(
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
+                compilingNanos,
                 engineNanos,
                 waitingNanos,
                 BUSY_COLUMNS.stream().mapToLong(column -> number(ticks, column)).sum(),
@@ -88,8 +104,12 @@ final class Processor {
     private void watch() {
         while (stillWatching()) {
             long dueNanos = System.nanoTime() + NAP_NANOS;
+            long collectedMillis = StallLog.collectingMillis();
             LockSupport.parkNanos(NAP_NANOS);
-            long lateNanos = System.nanoTime() - dueNanos;
+            // Collections would follow the work to any other machine.
+            long lateNanos = System.nanoTime()
+                    - dueNanos
+                    - TimeUnit.MILLISECONDS.toNanos(StallLog.collectingMillis() - collectedMillis);
             if (lateNanos > STALL_NANOS) {
                 // On average, the stall began halfway through the nap.
                 stallNanos.addAndGet(lateNanos + NAP_NANOS / 2);
@@ -103,15 +123,28 @@ final class Processor {
     }
 
     /** Linux counts for each thread, and forgets those that end. */
-    private void addWaits() {
-        Map<Path, Long> waits = new HashMap<>();
+    private void addThreads() {
+        Map<Path, Times> latest = new HashMap<>();
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
-            threads.forEach(thread -> waits.put(thread, number(words(thread.resolve("schedstat")), 1)));
+            threads.forEach(thread -> latest.put(thread, add(thread)));
         } catch (IOException notLinux) {
             return;
         }
-        waits.forEach((thread, nanos) -> waitingNanos += Math.max(0, nanos - waitsByThread.getOrDefault(thread, 0L)));
-        waitsByThread = waits;
+        threadTimes = latest;
+    }
+
+    private Times add(Path thread) {
+        Times before = Objects.requireNonNullElseGet(
+                threadTimes.get(thread),
+                () -> new Times(words(thread.resolve("comm")).contains(COMPILER_NAME), 0, 0));
+        List<String> figures = words(thread.resolve("schedstat"));
+        Times now = new Times(before.compiler(), number(figures, 0), number(figures, 1));
+        if (now.compiler()) {
+            compilingNanos += Math.max(0, now.ranNanos() - before.ranNanos());
+        } else {
+            waitingNanos += Math.max(0, now.waitedNanos() - before.waitedNanos());
+        }
+        return now;
     }
 
     /** Of a file's first line; none if it cannot be read. */

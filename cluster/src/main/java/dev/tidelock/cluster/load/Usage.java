@@ -5,9 +5,17 @@ package dev.tidelock.cluster.load;
  *
  * @param machineCores how many cores its machine has
  * @param cpu the time that it ran
+ * @param compiling the part of that in which it compiled its own code
  * @param engines the time that its engines spent in turns, running or not
  * @param waiting the time that its threads were ready, and waited for a core
  * @param stolen the time that a hypervisor kept from the machine, as a share of what the machine asked for
- * @param stalled the share of the time in which the whole process stood still
+ * @param stalled the share of the time in which the whole process stood still, other than to collect garbage
  */
-public record Usage(int machineCores, double cpu, double engines, double waiting, double stolen, double stalled) {}
+public record Usage(
+        int machineCores,
+        double cpu,
+        double compiling,
+        double engines,
+        double waiting,
+        double stolen,
+        double stalled) {}

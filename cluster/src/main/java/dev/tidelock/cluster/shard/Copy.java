@@ -153,6 +153,10 @@ public final class Copy implements LocalCopy {
         }
     }
 
+    long appliedBytes() {
+        return machine instanceof ShardMachine data ? data.appliedBytes() : 0;
+    }
+
     void warmUp() {
         if (machine instanceof ShardMachine data) {
             data.warmUp();

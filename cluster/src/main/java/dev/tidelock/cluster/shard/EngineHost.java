@@ -292,7 +292,12 @@ public final class EngineHost implements Leadership {
         wakeOnInput = true;
         long dueNanos = turns.dueNanos();
         wakeOnInput = dueNanos > turns.allowedNanos();
-        alarm.set(relayDue ? Math.min(dueNanos, turns.relayAllowedNanos()) : dueNanos);
+        long wakeNanos = relayDue ? Math.min(dueNanos, turns.relayAllowedNanos()) : dueNanos;
+        alarm.set(wakeNanos);
+        if (wakeNanos <= nowNanos()) {
+            // The alarm would ring only in the next cycle.
+            wake();
+        }
     }
 
     private final class Services implements Host {

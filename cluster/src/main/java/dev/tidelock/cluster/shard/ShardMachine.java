@@ -61,6 +61,7 @@ final class ShardMachine implements StateMachine {
 
     private volatile boolean used;
     private volatile long installs;
+    private volatile long appliedBytes;
 
     ShardMachine(int shard, Leading leading, Feeds feeds) {
         this.leading = leading;
@@ -91,6 +92,11 @@ final class ShardMachine implements StateMachine {
         return installs;
     }
 
+    /** Any thread may ask. */
+    long appliedBytes() {
+        return appliedBytes;
+    }
+
     /** Whether a part is missing, although no order since the catalog's version {@code stamp} can have removed it. */
     synchronized boolean hasLost(String connector, long deployment, long stamp) {
         return !state.hasPart(deployment)
@@ -100,6 +106,8 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public synchronized void apply(ByteBuffer record) {
+        long total = appliedBytes + record.remaining();
+        appliedBytes = total;
         byte kind = record.get();
         switch (kind) {
             case ENGINE_RECORD -> applyEngineRecord(record);

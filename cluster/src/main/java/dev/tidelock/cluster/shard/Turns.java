@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /** Takes an engine's turns: inputs, frames, the record and its commit. One thread at a time may call it. */
 final class Turns {
-    private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
+    static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
 
     private record Appended(Turn turn, int bytes, long atNanos) {}
 
@@ -116,8 +116,7 @@ final class Turns {
             pacing.logged(began);
         }
         stirred = runAll(afterBatch);
-        tally.turnNanos.add(nowNanos() - began);
-        pacing.worked(nowNanos() - began);
+        worked(began);
     }
 
     /** Passes messages on between two whole turns, so that the gap between records delays nothing else. */
@@ -126,8 +125,7 @@ final class Turns {
         pacing.received(began, inbox.runBatch(engine));
         sendFrames(engine.fire(nowNanos()));
         stirred |= runAll(afterBatch);
-        tally.turnNanos.add(nowNanos() - began);
-        pacing.worked(nowNanos() - began);
+        worked(began);
     }
 
     /** See {@link Engine#pass}. */
@@ -157,6 +155,12 @@ final class Turns {
         }
         stirred |= any;
         return any;
+    }
+
+    private void worked(long sinceNanos) {
+        long tookNanos = nowNanos() - sinceNanos;
+        tally.turnNanos.add(tookNanos);
+        pacing.worked(tookNanos);
     }
 
     private void sendFrames(Turn turn) {

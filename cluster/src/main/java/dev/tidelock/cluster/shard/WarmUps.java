@@ -1,13 +1,16 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.common.base.Suppliers;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Prepares a copy for a planned handover, while the old leader still serves. A server that has just started may have
@@ -17,10 +20,18 @@ public final class WarmUps {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL_EVERY = Duration.ofMillis(20);
 
-    /** A shard is busy if it applies this many records in that time. */
-    private static final int BUSY_RECORDS = 10;
+    private static final Duration WATCH_FOR = Duration.ofMillis(250);
 
-    private static final Duration BUSY_WITHIN = Duration.ofMillis(200);
+    /** A shard that applies this many records in that time gets one drill. */
+    private static final int BUSY_RECORDS = 12;
+
+    /** The more bytes it applies in that time, the longer the drills may go on: 5 s for 1 MiB a second. */
+    private static final Duration DRILLING_PER_BYTE = Duration.ofNanos(20_000);
+
+    private static final Duration LONGEST_DRILLING = Duration.ofSeconds(15);
+
+    /** The code is compiled once the compiler has worked for less than this part of a drill. */
+    private static final double QUIET_COMPILER = 0.25;
 
     /** A server that has written this many records as a leader has compiled its code. */
     private static final int WARM_RECORDS = 1_000;
@@ -32,7 +43,11 @@ public final class WarmUps {
     private final Copies copies;
     private final Calls calls;
     private final Tally tally;
-    private volatile Supplier<Boolean> drilled = () -> true;
+    private volatile Runnable drill = () -> {};
+
+    // Guarded by this, so that a second shard's warm-up waits for the first one's drills.
+    private Duration drilled = Duration.ZERO;
+    private boolean compiled;
 
     public WarmUps(Copies copies, Calls calls, Tally tally) {
         this.tally = tally;
@@ -42,11 +57,7 @@ public final class WarmUps {
 
     /** See {@link dev.tidelock.cluster.Member#onWarmUp}. */
     public void setDrill(Runnable action) {
-        // Memoized, so that a second shard's warm-up waits for the first one's drill.
-        drilled = Suppliers.memoize(() -> {
-            action.run();
-            return true;
-        });
+        drill = action;
     }
 
     public void serve() {
@@ -59,8 +70,8 @@ public final class WarmUps {
                 }
                 Waiting.sleep(POLL_EVERY);
             }
-            if (isCold() && copy.report().used() && isBusy(copy)) {
-                drillIfCold();
+            if (isCold() && copy.report().used()) {
+                drillingWorth(copy).ifPresent(this::drillFor);
             }
             copy.warmUp();
             return true;
@@ -69,7 +80,34 @@ public final class WarmUps {
 
     void drillIfCold() {
         if (isCold()) {
-            var _ = drilled.get();
+            drillFor(Duration.ZERO);
+        }
+    }
+
+    static boolean isBusy(Copy copy) {
+        return drillingWorth(copy).isPresent();
+    }
+
+    /** Empty if the shard is not busy. */
+    private static Optional<Duration> drillingWorth(Copy copy) {
+        long index = copy.position();
+        long bytes = copy.appliedBytes();
+        Waiting.sleep(WATCH_FOR);
+        Duration worth = DRILLING_PER_BYTE.multipliedBy(copy.appliedBytes() - bytes);
+        boolean busy = copy.position() - index >= BUSY_RECORDS || worth.toSeconds() > 0;
+        return busy ? Optional.of(Comparators.min(worth, LONGEST_DRILLING)) : Optional.empty();
+    }
+
+    /** At least once. Each drill connects afresh and starts new engines, so the code of a takeover is compiled too. */
+    private synchronized void drillFor(Duration budget) {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        while (compiler != null && !compiled && drilled.compareTo(budget) <= 0 && !Waiting.stopping()) {
+            long compilingMillis = compiler.getTotalCompilationTime();
+            Stopwatch watch = Stopwatch.createStarted();
+            drill.run();
+            Duration took = watch.elapsed();
+            drilled = drilled.plus(took);
+            compiled = compiler.getTotalCompilationTime() - compilingMillis <= QUIET_COMPILER * took.toMillis();
         }
     }
 
@@ -77,15 +115,12 @@ public final class WarmUps {
         return tally.records.sum() < WARM_RECORDS;
     }
 
-    static boolean isBusy(Copy copy) {
-        long before = copy.group().status().appliedIndex();
-        Waiting.sleep(BUSY_WITHIN);
-        return copy.group().status().appliedIndex() - before >= BUSY_RECORDS;
-    }
-
     /** Completes when the server's copy has applied all that this one has now, and has warmed up. */
     CompletableFuture<Boolean> ask(String server, Copy own) {
         return calls.start(
-                server, WARM_UP, new Request(own.shard(), own.group().status().appliedIndex()), PATIENCE);
+                server,
+                WARM_UP,
+                new Request(own.shard(), own.group().status().appliedIndex()),
+                PATIENCE.plus(LONGEST_DRILLING));
     }
 }

@@ -288,7 +288,14 @@ final class World {
     private Usage usage(double cores, double speed) {
         double busy = Math.min(cores, speed);
         double waiting = busy * (0.1 + 0.7 * busy * busy + 1 / speed - 1) * Math.exp(0.3 * random.nextGaussian());
-        return new Usage(2, busy, busy / 4, waiting, 0.05 * random.nextDouble(), random.nextInt(200) == 0 ? 0.5 : 0);
+        return new Usage(
+                2,
+                busy * Math.exp(0.1 * random.nextGaussian()),
+                0,
+                busy / 4,
+                waiting,
+                0.05 * random.nextDouble(),
+                random.nextInt(200) == 0 ? 0.5 : 0);
     }
 
     private Traffic traffic(Deployment deployment, PartPlace part, double swing) {

@@ -68,7 +68,7 @@ class RandomEditsTest {
             if (!instance.find()) {
                 return end;
             }
-            String[] outermost = instance.group().split("[#/]");
+            String[] outermost = instance.group().split("[#/]", -1);
             Tenant tenant = tenants.stream()
                     .filter(each -> component(each.kind(), each.depth()).equals(outermost[0]))
                     .toList()

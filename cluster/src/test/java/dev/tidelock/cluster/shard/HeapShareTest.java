@@ -9,7 +9,7 @@ class HeapShareTest {
     void aServerThatLeadsAllItsCopiesKeepsHalfItsHeap() {
         for (long heap = 128L << 20; heap <= 64L << 30; heap *= 2) {
             for (int copies = 1; copies <= 12; copies++) {
-                assertThat(2 * copies * HeapShare.of(copies, heap)).isLessThanOrEqualTo(heap / 2);
+                assertThat(2L * copies * HeapShare.of(copies, heap)).isLessThanOrEqualTo(heap / 2);
             }
         }
     }

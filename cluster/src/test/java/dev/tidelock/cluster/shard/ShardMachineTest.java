@@ -91,6 +91,7 @@ class ShardMachineTest {
         follower.machine.apply(ByteBuffer.wrap(record.clone()));
     }
 
+    @SuppressWarnings("NullAway.Init") // Set when a term begins.
     private final class Server implements ShardMachine.Leading {
         final ShardMachine machine = new ShardMachine(part.shard(), this, new Feeds(() -> 0));
         Engine engine;

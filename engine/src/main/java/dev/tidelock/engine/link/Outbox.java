@@ -14,7 +14,7 @@ final class Outbox {
     private static final int FRAME_BYTES = 64 << 10;
 
     /** A parcel is one more frame, which it must make up for at the relays. */
-    private static final int PARCEL_HOPS = Integer.getInteger("hops", 3);
+    private static final int PARCEL_HOPS = 3;
 
     static final long HEARTBEAT_NANOS = Urgency.EVENTUALLY.waitNanos;
 

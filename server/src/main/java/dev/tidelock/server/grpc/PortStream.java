@@ -165,7 +165,8 @@ final class PortStream extends ServerCall.Listener<Request> {
                             if (thrown != null) {
                                 fail(thrown);
                             } else {
-                                var _ = ports.awaitLeader(route.shard())
+                                var _ = ports.awaitLeader(
+                                                route.shard(), request.getOpen().getLostLeader())
                                         .thenRunAsync(() -> attach(admitted, route, first), thread);
                             }
                         },

@@ -88,7 +88,7 @@ final class Errand {
         Server leader = ports.leader(route.shard());
         if (leader == null) {
             obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach";
-            var _ = ports.awaitLeader(route.shard()).thenRunAsync(this::locate, thread);
+            var _ = ports.awaitLeader(route.shard(), "").thenRunAsync(this::locate, thread);
             return;
         }
         obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
@@ -125,6 +125,9 @@ final class Errand {
         if (response == null || response.hasRedirect() || response.equals(Exchange.NOT_HERE)) {
             mayHaveHappened |= !Exchange.NOT_HERE.equals(response);
             ports.doubt(shard);
+            if (response != null) {
+                ports.doubtRoutes();
+            }
             retry(obstacle);
         } else if (response.hasError()) {
             ApiException error = Failure.exception(response.getError());

@@ -88,13 +88,16 @@ public final class Ports {
     /**
      * Completes once there is somewhere to send a client, here or elsewhere; or after a second without. Clients that
      * were sent away at once would keep coming back, and take the processor from the very copies that they wait for.
+     *
+     * @param lostAddress where the client has just been in vain, or empty
      */
-    public CompletableFuture<Void> awaitLeader(int shard) {
-        if (leader(shard) != null) {
+    public CompletableFuture<Void> awaitLeader(int shard, String lostAddress) {
+        Server leader = leader(shard);
+        if (leader != null && (leader.equals(member.self()) || !leader.address().equals(lostAddress))) {
             return CompletableFuture.completedFuture(null);
         }
         var held = new CompletableFuture<Void>();
-        Runnable withdraw = leaderWatch.onLeader(shard, null, () -> held.complete(null));
+        Runnable withdraw = leaderWatch.onLeader(shard, leader == null ? null : leader.id(), () -> held.complete(null));
         return held.completeOnTimeout(null, LONGEST_HOLD_MILLIS, TimeUnit.MILLISECONDS)
                 .thenRun(withdraw);
     }
@@ -134,6 +137,11 @@ public final class Ports {
 
     void doubt(int shard) {
         directory.doubt(shard);
+    }
+
+    /** A port may have moved, which this server would otherwise learn only with its next heartbeat. */
+    void doubtRoutes() {
+        var _ = directory.refresh();
     }
 
     List<String> fallbacks(int shard) {

@@ -91,7 +91,7 @@ class MovesTest {
                         server, "move", "{\"connector\": \"%s\", \"to\": \"%s\"}".formatted(connector, server));
                 moves.addAndGet(reply.body().path("moved").asBoolean() ? 1 : 0);
             } catch (IOException serverIsDown) {
-                continue;
+                // The next turn asks another.
             } catch (InterruptedException e) {
                 throw new IllegalStateException(e);
             }

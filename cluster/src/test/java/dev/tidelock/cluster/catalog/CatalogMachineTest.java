@@ -1,0 +1,67 @@
+package dev.tidelock.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.catalog.Deployment.Stage;
+import dev.tidelock.cluster.rpc.Codec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class CatalogMachineTest {
+    private final CatalogMachine machine =
+            new CatalogMachine(new CatalogView(Catalog.EMPTY), new CatalogMachine.Leading() {
+                @Override
+                public void began(CatalogMachine leader, long term) {}
+
+                @Override
+                public void ended() {}
+            });
+
+    @Test
+    void aDefinitionIsKeptWhileItsConnectorNamesIt() throws IOException {
+        apply(new Deployment("a", Stage.RUNNING, layout(1), null), 1);
+        apply(new Deployment("b", Stage.RUNNING, layout(2), null), 2);
+        apply(new Deployment("a", Stage.REPLACING, layout(3), layout(1)), 3);
+        assertThat(defined()).containsExactlyInAnyOrder(1L, 2L, 3L);
+
+        apply(new Deployment("a", Stage.RUNNING, layout(3), null), 3);
+        assertThat(defined()).containsExactlyInAnyOrder(2L, 3L);
+
+        apply(new Deployment("b", Stage.STOPPED, layout(2), null), 2);
+        assertThat(defined()).containsExactly(3L);
+    }
+
+    /** It takes seconds. Copying the table for each record would take a quarter of an hour. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aRecordCostsNoMoreInALargeCatalog() {
+        for (int id = 1; id <= 100_000; id++) {
+            apply(new Deployment("c" + id, Stage.RUNNING, layout(id), null), id);
+        }
+        assertThat(machine.catalog().deployments().rows()).hasSize(100_000);
+    }
+
+    private void apply(Deployment deployment, long defined) {
+        Edit edit = new Edit(machine.catalog());
+        edit.put(deployment);
+        var entry = new CatalogMachine.Entry(edit.entry().delta(), Map.of(defined, ByteString.EMPTY));
+        machine.apply(Codec.write(entry).asReadOnlyByteBuffer());
+    }
+
+    private Set<Long> defined() throws IOException {
+        ByteString.Output saved = ByteString.newOutput();
+        machine.snapshot().writeTo(saved);
+        return Codec.read(saved.toByteString(), CatalogMachine.Entry.class)
+                .definitions()
+                .keySet();
+    }
+
+    private static Layout layout(long id) {
+        return new Layout(id, "", new Layout.Size(0, 0, 0), List.of(), Map.of(), List.of(), List.of(), null);
+    }
+}
