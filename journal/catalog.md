@@ -69,6 +69,12 @@ since an unprivileged process cannot raise it again.
 Handshakes do not hold up its heartbeats either: during 1,000 at once, on two free cores, the longest ping took 90 ms. They do while 25 JVMs start
 on those cores, for up to 8 s, so a new crowded cluster's catalog still changes leader a few times.
 
+## A restart took n² steps
+
+With 10,000 connectors, deploys worked 94 s after a restart, and puts after 5 s. Each replayed record sorted the table of connectors twice, and searched it
+for unused definitions. Tables are now persistent trees, and a record looks only at its own rows: `CatalogMachineTest` applies 100,000 in about 10 s on a busy machine.
+More frequent snapshots were rejected on paper, since each live deploy would still have paid for the copies.
+
 ## The wait before a replacement
 
 | Where the count outlives an election | Verdict |

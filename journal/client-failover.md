@@ -28,3 +28,31 @@ machine with a load average near 50, one run each, just before 82edb12:
 
 **Wrong guess.** The client first tolerated "no such port" for 300 ms when opening, in case a server had not yet heard of a
 deployment. Servers refresh their catalog before they give that answer, so the wait only slowed the error, and was removed.
+
+## Waiting at the followers
+
+**Problem.** With [our own Raft](own-raft.md) an election takes a few round trips, so the clients became the slower part. A traced client showed
+that they polled. Each asked one copy every 75 ms, and a copy that still believed in the old leader sent it back there. Only then did it shake hands with the other.
+
+| Option | Verdict |
+|---|---|
+| Suspect the leader sooner | Rejected on paper. A stall of 200 ms would start a handshake from every client. |
+| Name the lost leader in `open`, and ask both copies at once | Chosen (c9a765e). They hold the streams until there is another leader. A wrong suspicion costs two streams a second, not thirteen. |
+| Standby connections for every session | Rejected on paper. 6,000 clients would hold 18,000 sockets. |
+| Standby connections from 100 outcomes a second | Chosen. The load bounds their number, and a quiet client's handshake overlaps the election. |
+| Let the follower with more room win | Not built. It needs a delay or a figure in each vote, and the balancer already evens out followers. |
+
+One pause of the busiest of three servers, with TLS and 10,000 puts a second, on a shared machine. The load average was about 100 and changed between the two runs,
+so the election's own time does not compare. Times are in ms.
+
+| | Before (2d21093) | After (c9a765e) |
+|---|---|---|
+| A new leader serves, after the pause | 544 | 424 |
+| The median client is open there, after that | 30 | 19 |
+| Streams that had to wait for a new connection | 27 of 107 | 0 of 62 |
+| Longest wait of a put | 803 | 541 |
+
+A second trace showed clients polling a follower that named a winner whose answer they already awaited. They now name that one as lost too (4017c19).
+
+**Not solved.** A failover still costs one or two connections for each displaced client, and a reader whose takes wait sends five pings a second. So with
+thousands of clients on a few cores, its time grows with their number.

@@ -41,8 +41,8 @@ was not kept. The cause of the spread is not known.
 
 At first only Java followed `next_leader` and `request_gap_ms`.
 
-**`next_leader` is still ignored.** The guess was that a handover would cost these clients a TLS handshake more. With `clients/conformance/check failover`
-the medians were 110 and 101 ms against Java's 98, well inside the spread of the rounds; [the manual](../docs/python.md#speed) has the table. With all four clients on one
+**`next_leader` was ignored at first,** and is followed since standby connections needed the same code. The guess was that a handover would cost these clients a TLS handshake more. With `clients/conformance/check failover`
+the medians were 110 and 101 ms against Java's 98, well inside the spread of the rounds. With all four clients on one
 cluster they were within 5 ms of each other. That was one connection on loopback. Many distant clients of a cold server were not measured.
 
 **`request_gap_ms` is now followed.** It does not raise one client's top rate, which its own processor time sets: 5 to 6 µs a put against Java's 1 to 2, before and after.

@@ -185,6 +185,10 @@ Longest wait of a put in milliseconds, with round trips of 4, 10 and 12 ms, on a
 What remains is 500 ms of silence, 50 to 100 for the election, and clients and backlog on cold code. A mended route is still crossed five or six times before its
 first answer. Keeping the tree through a failover would save two of those, and was not tried.
 
+**One wait of 2.04 s**, in [the audit's run 7405](independent-check.md), is not explained. It came in the first fault, on servers of 3e7cf06, and
+did not recur at e7702a3: the same seed with 11 `terminate` faults on a machine at a load of 75 to 103 gave 0.33 to 0.90 s. `CorridorTest` fails over seven of
+24 shards at every third millisecond of a round, and the route always runs again within 7.3 crossings. So in those cases no timer of the engine is waited out.
+
 **Found on the way.** The 2,261 met a move of copies that should not have begun. A paused leader of the catalog woke and repeated its claim. Its successor believed it, since a
 leader never confirms itself, and sent its own heartbeats there. A minute later it replaced itself as silent. That happened in all eight Quaymark runs
 that paused the catalog's leader twice and lasted long enough. A leader now ignores claims of lower terms (94e02bd), and one more such run moved nothing.

@@ -20,3 +20,6 @@ command that was named is given to picocli, which otherwise reads the annotation
 
 Servers use G1 with a pause goal of 20 ms. That was reasoned, not measured against other collectors: a full collection by the
 parallel collector stops a server for long enough to look like a failure.
+
+A server that has a machine to itself never had an archive, since only short commands made one. Its first start now does too, where it can write its installation.
+Until it is ready, a lone server took 1.7 to 2.2 s of processor time with the archive, and 3.2 to 3.3 s with no class-data sharing at all.

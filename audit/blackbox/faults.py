@@ -18,7 +18,7 @@ KINDS = ["kill", "kill-all", "pause", "cut-server", "cut-site", "mute-server", "
          "deafen-site", "empty-disk", "old-disk", "kill-three", "pause-three", "split-all", "empty-disk-all",
          "old-disk-all", "terminate", "redeploy", "strand-three", "hoard", "crowd"]
 # They show what a fault met. They are no evidence for a promise, and include the background load's.
-COUNTERS = ["early_votes", "recalls", "recalled_shares", "parcels_passed"]
+COUNTERS = ["early_votes", "pledge_recoveries", "recovered_copies", "parcels_passed"]
 
 
 @dataclass(frozen=True)

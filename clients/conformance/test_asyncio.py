@@ -1,11 +1,12 @@
-"""What only the Python client can meet: a caller that is cancelled, and sessions that rest."""
+"""What only the Python client can meet: a caller that is cancelled, sessions that rest, and a loop that ends."""
 
 import asyncio
+import subprocess
 import time
 import unittest
 
 import tidelock.aio
-from driver import PATIENCE_SECONDS
+from driver import CLIENTS, PATIENCE_SECONDS, PYTHON
 from suite import shared_cluster
 
 
@@ -53,3 +54,7 @@ class Asyncio(unittest.IsolatedAsyncioTestCase):
                     await asyncio.sleep(0.1)
 
             await asyncio.wait_for(see_done(), PATIENCE_SECONDS)
+
+    def test_a_process_outlives_a_loop_that_had_many_sessions(self) -> None:
+        program = [PYTHON, str(CLIENTS / "conformance/drivers/end_a_loop.py"), self.cluster.new_queue()[0]]
+        subprocess.run(program, env=self.cluster.environment, timeout=PATIENCE_SECONDS, check=True)

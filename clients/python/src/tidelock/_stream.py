@@ -38,17 +38,21 @@ class Stream:
         self._owner = owner
         self._ping_wanted = False
         self._call = self.channel.call(token)
-        self._tasks = [servers.spawn(self._read()), servers.spawn(self._write(wire.Request(open=opening)))]
+        servers.spawn(self._read())
+        self._writing = servers.spawn(self._write(wire.Request(open=opening)))
 
     def ping(self) -> None:
         self._ping_wanted = True
         self.wake.set()
 
     def cancel(self) -> None:
+        """The reading task lives until gRPC has ended the call, so that closing a connection waits for that.
+
+        If many calls end after their loop has, gRPC's thread blocks, and so does whoever next collects garbage.
+        """
         self.dropped = True
         self._call.cancel()
-        for task in self._tasks:
-            task.cancel()
+        self._writing.cancel()
 
     async def _write(self, request: wire.Request | None) -> None:
         try:
@@ -68,7 +72,7 @@ class Stream:
 
     async def _read(self) -> None:
         try:
-            while not self.dropped and (response := await self._call.read()) is not grpc.aio.EOF:
+            while (response := await self._call.read()) is not grpc.aio.EOF and not self.dropped:
                 self._owner.on_message(self, response)
             self._owner.on_close(self, None, "the server ended the stream")
         except grpc.aio.AioRpcError as error:

@@ -101,15 +101,17 @@ class CrashTest {
         String take = "{\"port\":\"drop/out\",\"client\":\"r\",\"seq\":1,\"timeoutMs\":60000}";
         try (var background = Executors.newVirtualThreadPerTaskExecutor()) {
             var _ = background.submit(() -> cluster.post(leader, "take", take));
-            // Long enough for the leader to tell the others that the take waits.
+            // Long enough for the take to be saved.
             Thread.sleep(Duration.ofSeconds(4));
             cluster.kill(leader);
         }
 
         String put = "{\"port\":\"drop/in\",\"client\":\"w\",\"seq\":1,\"value\":1,\"timeoutMs\":4000}";
-        assertThat(send(survivor, List.of(Map.entry("put", put))))
-                .map(Reply::status)
-                .containsExactly(409);
+        List<Reply> replies = send(survivor, List.of(Map.entry("put", put), Map.entry("take", take)));
+        assertThat(replies).map(Reply::status).containsExactly(200, 200);
+        assertThat(replies.getLast().body().path("value").asInt()).isEqualTo(1);
+        assertThat(replies.getLast().body().required("step"))
+                .isEqualTo(replies.getFirst().body().required("step"));
     }
 
     @Test

@@ -59,6 +59,7 @@ public final class Balancer {
     private final Corrections corrections = new Corrections();
     private final Speeds speeds = new Speeds();
     private final Rests<PartName> partRests = new Rests<>(8);
+    private final Nearness nearness = new Nearness();
     private final Rests<Integer> shardRests = new Rests<>(20);
     private final Rests<Integer> shunnings = new Rests<>(5);
     private final Map<String, Heard> heard = new HashMap<>();
@@ -76,7 +77,7 @@ public final class Balancer {
         Picture seen = draw(catalog, now);
         picture = seen;
         List<Decision> decisions = catalog.balancing() ? decide(seen, now) : List.of();
-        decisions.forEach(decision -> begin(decision, now));
+        decisions.forEach(decision -> begin(decision, seen, now));
         return decisions;
     }
 
@@ -138,7 +139,7 @@ public final class Balancer {
                         .toList());
     }
 
-    private void begin(Decision decision, double now) {
+    private void begin(Decision decision, Picture seen, double now) {
         Entry entry = new Entry(decision, now);
         underWay.add(entry);
         recent.addFirst(entry);
@@ -147,6 +148,8 @@ public final class Balancer {
         }
         if (decision instanceof Decision.Move move) {
             disturbedUntil.put(move.connector(), Double.POSITIVE_INFINITY);
+            String site = seen.catalog().requireServer(move.to()).server().site();
+            nearness.moved(move.part(), site, now);
         }
     }
 
@@ -214,6 +217,7 @@ public final class Balancer {
                 underWay.stream().map(entry -> entry.decision).toList(),
                 Set.copyOf(disturbedUntil.keySet()),
                 partRests.resting(now),
+                nearness.settled(demands.all(), now),
                 shardRests.resting(now),
                 shunnings.resting(now));
     }

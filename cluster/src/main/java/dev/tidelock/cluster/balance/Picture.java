@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param underWay decisions that the catalog may not show yet
  * @param disturbed connectors that are moving, or catching up after that
  * @param restingParts those that moved too lately to move again, as {@code restingShards} changed leader
+ * @param broughtNear parts that have had their chance to move towards their clients
  * @param shunned shards to which a move has just failed
  */
 record Picture(
@@ -29,6 +30,7 @@ record Picture(
         List<Decision> underWay,
         Set<String> disturbed,
         Set<PartName> restingParts,
+        Set<PartName> broughtNear,
         Set<Integer> restingShards,
         Set<Integer> shunned) {
 

@@ -243,7 +243,9 @@ final class Planner {
                 String clients = piece.demand.clientSite();
                 if (isHomeless(group.shard)) {
                     moveToBest(piece, targets(piece), "the server of shard " + group.shard.id() + " has left");
-                } else if (clients != null && !clients.equals(site(group))) {
+                } else if (clients != null
+                        && !clients.equals(site(group))
+                        && !picture.broughtNear().contains(piece.name())) {
                     List<Group> near = targets(piece).stream()
                             .filter(to -> clients.equals(site(to)) && hasRoomFor(piece, to))
                             .toList();

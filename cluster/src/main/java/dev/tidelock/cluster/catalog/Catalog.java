@@ -101,7 +101,8 @@ public record Catalog(
                 .filter(server -> !server.machine().equals(self.machine()))
                 .sorted(Comparator.<Server, Boolean>comparing(
                                 server -> !server.site().equals(self.site()))
-                        .thenComparing(server -> Integer.reverse(Objects.hash(server.id()) - Objects.hash(self.id()))))
+                        .thenComparingInt(server -> Integer.reverse(
+                                server.id().hashCode() - self.id().hashCode())))
                 .map(Server::id)
                 .toList();
     }

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.load;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -15,8 +16,8 @@ public final class Audience {
     /** Sites that are closer than this cannot be told apart, and little would be gained. */
     private static final long DISTINCT_NANOS = Duration.ofMillis(3).toNanos();
 
-    /** Queues only add to a round trip, so one can fall short of its site's by no more than this share. */
-    private static final double SHORTFALL = 0.15;
+    /** The sites' round trips include the servers' own time, so a client's can fall short of its site's by this share. */
+    private static final double SHORTFALL = 0.3;
 
     private static final double MOST = 2 / 3.0;
 
@@ -56,11 +57,11 @@ public final class Audience {
         return sites;
     }
 
-    /** The farthest site that the client may be at; null if it is far beyond even that. */
+    /** The site that fits the round trip best; null if none fits. */
     private static @Nullable String site(long nanos, String here, Map<String, Long> nanosBySite) {
         Map.Entry<String, Long> site = nanosBySite.entrySet().stream()
                 .filter(other -> other.getValue() * (1 - SHORTFALL) <= nanos || other.getValue() < DISTINCT_NANOS)
-                .max(Map.Entry.comparingByValue())
+                .min(Comparator.comparingLong(other -> Math.abs(other.getValue() - nanos)))
                 .orElse(Map.entry(here, 0L));
         boolean distinct = site.getKey().equals(here) ? !nanosBySite.isEmpty() : site.getValue() >= DISTINCT_NANOS;
         return nanos > 0 && distinct && nanos <= site.getValue() * 3 / 2 + DISTINCT_NANOS ? site.getKey() : null;

@@ -93,7 +93,7 @@ final class Pacing {
 
     private long leastGapNanos() {
         double busy = (inputsPerSecond - QUIET_INPUTS_PER_SECOND) / (BUSY_INPUTS_PER_SECOND - QUIET_INPUTS_PER_SECOND);
-        return (long) (Math.clamp(busy, 0, 1) * (BUSY_GAP_NANOS + Math.clamp((work - 0.4) / 0.3, 0, 1) * EXTRA));
+        return (long) (Math.clamp(busy, 0, 1) * (BUSY_GAP_NANOS + Math.clamp((work - 0.2) / 0.2, 0, 1) * EXTRA));
     }
     static final long EXTRA = Integer.getInteger("extra", 0) * 1000000L;
 }

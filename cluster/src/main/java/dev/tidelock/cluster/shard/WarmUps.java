@@ -70,8 +70,9 @@ public final class WarmUps {
                 }
                 Waiting.sleep(POLL_EVERY);
             }
-            if (isCold() && copy.report().used()) {
-                drillingWorth(copy).ifPresent(this::drillFor);
+            if (copy.report().used()) {
+                // Even a warm server takes this look, during which the shard's clients connect to it.
+                drillingWorth(copy).filter(_ -> isCold()).ifPresent(this::drillFor);
             }
             copy.warmUp();
             return true;

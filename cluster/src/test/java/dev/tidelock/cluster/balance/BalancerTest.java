@@ -230,6 +230,21 @@ class BalancerTest {
     }
 
     @Test
+    void clientsThatAlwaysSeemToBeElsewhereAreFollowedOnlyOnce() {
+        World world = new World(1, 12, 2_000);
+        String connector = world.hottest();
+        for (int second = 0; second < 300; second++) {
+            String site =
+                    world.serverOf(world.layout(connector).parts().getFirst()).site();
+            world.clientSites.put(connector, site.equals("a") ? "b" : "a");
+            world.run(1);
+        }
+
+        assertThat(world.made.stream().filter(made -> made.decision().reason().contains("clients")))
+                .hasSize(1);
+    }
+
+    @Test
     void fragmentsGoWhereMachinesTalkAlready() {
         World world = new World(1, 12, 100_000);
         world.run(60);

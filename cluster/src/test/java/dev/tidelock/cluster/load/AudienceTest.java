@@ -10,12 +10,13 @@ class AudienceTest {
     private static final Map<String, Long> FROM_A = Map.of("b", 4_000_000L, "c", 10_000_000L);
 
     @Test
-    void aClientIsAtTheFarthestSiteThatItsRoundTripAllows() {
+    void aClientIsAtTheSiteThatFitsItsRoundTripBest() {
         assertThat(sites(FROM_A, 0.3)).containsExactly("a");
-        assertThat(sites(FROM_A, 2.9)).containsExactly("a");
+        assertThat(sites(FROM_A, 2.5)).containsExactly("a");
         assertThat(sites(FROM_A, 3.8)).containsExactly("b");
-        assertThat(sites(FROM_A, 7.5)).containsExactly("b");
+        assertThat(sites(FROM_A, 6.5)).containsExactly("b");
         assertThat(sites(FROM_A, 11)).containsExactly("c");
+        assertThat(sites(Map.of("b", 6_000_000L, "c", 13_000_000L), 10)).containsExactly("c");
     }
 
     @Test

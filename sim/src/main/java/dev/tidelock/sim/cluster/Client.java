@@ -19,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** A service at one port. It pipelines, repeats what was not answered, says done, and can vanish, die and resume. */
 final class Client {
     static final long THINK_NANOS = 30 * Clock.MILLISECOND;
+    private static final int STREAM_WINDOW = 10;
 
     final Connector.Port port;
     final World world;
     final SplittableRandom random;
 
-    private final int window;
+    private int window;
     /** Whether it sends one operation at a time, which puts each in a round of its own, behind the one before. */
     private final boolean trickles;
 
@@ -81,6 +82,12 @@ final class Client {
     void issue(int operations) {
         operationsLeft += operations;
         think();
+    }
+
+    /** Issues operations so densely that their rounds overlap. */
+    void stream(int operations) {
+        window = Math.max(window, STREAM_WINDOW);
+        issue(operations);
     }
 
     void disconnect() {

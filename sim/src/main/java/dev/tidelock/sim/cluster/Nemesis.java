@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.model.Operation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,13 +15,15 @@ final class Nemesis {
     private static final List<Consumer<Client>> CLIENT_TROUBLES = List.of(
             Client::disconnect, Client::vanish, Client::die, Client::cancel, Client::repeatElsewhere, Client::retire);
 
+    private static final List<String> MOMENTS = List.copyOf(Moments.all());
+
     private final World world;
     private final SplittableRandom random;
     private final List<Runnable> faults = new ArrayList<>();
     private final long meanGapNanos;
     private boolean active = true;
 
-    Nemesis(World world, SplittableRandom random) {
+    Nemesis(World world, SplittableRandom random, Scenario scenario) {
         this.world = world;
         this.random = random;
         this.meanGapNanos = (20 + random.nextLong(200)) * Clock.MILLISECOND;
@@ -28,6 +31,7 @@ final class Nemesis {
                 this::crash,
                 this::trip,
                 this::trip,
+                this::tripAtNamedMoment,
                 this::depose,
                 this::pause,
                 this::stallLog,
@@ -39,6 +43,12 @@ final class Nemesis {
             if (random.nextBoolean()) {
                 faults.add(fault);
             }
+        }
+        if (scenario.isBroadcast()) {
+            faults.addAll(Collections.nCopies(3, this::delayShare));
+        }
+        if (scenario.isStream()) {
+            faults.addAll(Collections.nCopies(3, this::loseEarlyVotes));
         }
         if (random.nextInt(4) == 0) {
             faults.add(world.operator::redeploy);
@@ -96,6 +106,11 @@ final class Nemesis {
         world.tripwire.arm(random.nextInt(30), random.nextBoolean() ? 0 : millisUpTo(300));
     }
 
+    /** Rare moments are seldom among the next few. */
+    private void tripAtNamedMoment() {
+        world.tripwire.arm(0, random.nextBoolean() ? 0 : millisUpTo(300), pick(MOMENTS));
+    }
+
     private void depose() {
         someLeader().ifPresent(leader -> leader.fall(millisUpTo(300), millisUpTo(30)));
     }
@@ -116,6 +131,36 @@ final class Nemesis {
             world.clock.after(stallNanos, () -> {
                 if (active && leader.isInOffice()) {
                     leader.fall(random.nextBoolean() ? 0 : millisUpTo(300), millisUpTo(30));
+                }
+            });
+        });
+    }
+
+    /** A put begins a round, and takes come while one of its shares is held up for longer than a lease. */
+    private void delayShare() {
+        someLeader().ifPresent(leader -> leader.pause(millisUpTo(500)));
+        for (Client client : world.clients) {
+            long delayNanos = client.port.operation() == Operation.PUT ? 0 : millisUpTo(1000);
+            world.clock.after(delayNanos, () -> client.issue(active && random.nextBoolean() ? 1 : 0));
+        }
+    }
+
+    /** A leader falls with its log behind, another is slow to vote on the same rounds, and a third falls in the recovery. */
+    private void loseEarlyVotes() {
+        someLeader().ifPresent(leader -> {
+            leader.stallLog(200 * Clock.MILLISECOND);
+            // A cancel leaves refusals that the log lacks.
+            world.clients.stream().filter(_ -> random.nextBoolean()).forEach(Client::cancel);
+            long pauseNanos = millisUpTo(40);
+            world.clock.after(pauseNanos, () -> {
+                if (active && random.nextBoolean()) {
+                    someLeader().ifPresent(slow -> slow.pause(millisUpTo(200)));
+                }
+            });
+            world.clock.after(pauseNanos + millisUpTo(80), () -> {
+                if (active && leader.isInOffice()) {
+                    leader.fall(random.nextBoolean() ? 0 : millisUpTo(300), millisUpTo(10));
+                    world.tripwire.arm(random.nextInt(8), millisUpTo(100), pick(List.of("RECOVERY", "COPIES")));
                 }
             });
         });

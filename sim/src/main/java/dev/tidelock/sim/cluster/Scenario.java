@@ -106,6 +106,16 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, plan(connector, 1, shards, count));
     }
 
+    /** Whether it is meant for early votes. A pledge lasts only while rounds overlap, so those need a steady load. */
+    boolean isStream() {
+        return equals(STREAM);
+    }
+
+    /** Whether it is meant for requests that arrive, one by one, at ports which a round has found empty. */
+    boolean isBroadcast() {
+        return equals(BROADCAST);
+    }
+
     Plan placeAgain(long deployment, SplittableRandom random) {
         return placeAtRandom(connector, deployment, random);
     }

@@ -90,10 +90,10 @@ public final class Simulation {
     }
 
     private Summary runWithFaults() {
-        Nemesis nemesis = new Nemesis(world, random.split());
+        Nemesis nemesis = new Nemesis(world, random.split(), scenario);
         // Load comes in waves, or most faults would strike a cluster that has nothing left to do.
         for (int waves = 2 + random.nextInt(3); waves > 0; waves--) {
-            issueOperations(12);
+            issueWave();
             world.clock.runFor(random.nextLong(SECOND));
         }
         nemesis.stop();
@@ -122,12 +122,14 @@ public final class Simulation {
         issueOperations(4);
         checkProgress(List.of(world.shards.keySet()));
         world.clients.forEach(Client::finish);
-        Findings findings = check(world.history, HistoryChecker.DEFAULT_ARRIVAL_BOUND);
+        boolean decided =
+                check(world.history, HistoryChecker.DEFAULT_ARRIVAL_BOUND).clean();
         if (scenario.ports().stream().anyMatch(port -> world.savesRequestsAt(port.name()))) {
-            check(world.vigil.withExactWaits(world.history), Duration.ZERO);
+            decided &= check(world.vigil.withExactWaits(world.history), Duration.ZERO)
+                    .clean();
         }
         return new Summary(
-                31 * world.network.digest() + world.history.toString().hashCode(), findings.clean(), world.counters());
+                31 * world.network.digest() + world.history.toString().hashCode(), decided, world.counters());
     }
 
     private Findings check(List<Call> history, Duration arrivalBound) {
@@ -138,6 +140,18 @@ public final class Simulation {
         Findings findings = checker.check();
         checkState(findings.violations().isEmpty(), "%s", findings.violations());
         return findings;
+    }
+
+    private void issueWave() {
+        if (scenario.isStream()) {
+            world.clients.forEach(client -> client.stream(60));
+        } else if (scenario.isBroadcast()) {
+            for (Client client : world.clients) {
+                random.longs(4, 0, SECOND).forEach(delay -> world.clock.after(delay, () -> client.issue(1)));
+            }
+        } else {
+            issueOperations(12);
+        }
     }
 
     private void issueOperations(int most) {

@@ -9,6 +9,7 @@ final class Tripwire {
     private final World world;
     private long momentsLeft = -1;
     private long lingerNanos;
+    private String ending = "";
 
     Tripwire(World world) {
         this.world = world;
@@ -16,6 +17,12 @@ final class Tripwire {
 
     /** Lets so many moments pass first. The leader then runs on, deposed, for {@code lingerNanos}. */
     void arm(long momentsToPass, long lingerNanos) {
+        arm(momentsToPass, lingerNanos, "");
+    }
+
+    /** Counts only the moments whose names end so. */
+    void arm(long momentsToPass, long lingerNanos, String ending) {
+        this.ending = ending;
         this.momentsLeft = momentsToPass;
         this.lingerNanos = lingerNanos;
     }
@@ -32,7 +39,7 @@ final class Tripwire {
     Optional<Long> trips(Supplier<Set<String>> moments) {
         if (isArmed()) {
             Set<String> now = moments.get();
-            if (!now.isEmpty() && momentsLeft-- == 0) {
+            if (now.stream().anyMatch(moment -> moment.endsWith(ending)) && momentsLeft-- == 0) {
                 now.forEach(world::count);
                 return Optional.of(lingerNanos);
             }

@@ -38,24 +38,37 @@ class BackPressureTest {
 
     @Test
     void greedyClientsAreHeldBackAndOtherConnectorsRunOn() throws Exception {
-        cluster.killAll();
-        cli.with("TIDELOCK_JAVA_OPTS", "-Xmx384m").ok("up", "--dir", cluster.directory());
-        witness.underLoad("a reader that never says done", 6, this::aReaderHoardsItsOutcomes);
+        restartWithHeap("384m");
+        // With three copies a server, a shard's share is a twelfth of the heap, which is less than a reader's limit.
+        witness.underLoad("a reader that never says done", 6, () -> aReaderHoardsItsOutcomes(384 / 12, 64));
         witness.underLoad("overload and slow readers", 15, this::writersFloodSlowReaders);
         witness.verify();
         cluster.awaitHealthy();
     }
 
-    private void aReaderHoardsItsOutcomes() throws IOException, InterruptedException {
+    @Test
+    void aReaderKeepsAllThatItMayWhereTheHeapHasRoom() throws Exception {
+        restartWithHeap("1g");
+        witness.underLoad("a reader that never says done", 6, () -> aReaderHoardsItsOutcomes(64, 100));
+        witness.verify();
+    }
+
+    private void restartWithHeap(String size) throws IOException, InterruptedException {
+        cluster.killAll();
+        cli.with("TIDELOCK_JAVA_OPTS", "-Xmx" + size).ok("up", "--dir", cluster.directory());
+    }
+
+    private void aReaderHoardsItsOutcomes(int moreThanMegabytes, int lessThanMegabytes)
+            throws IOException, InterruptedException {
         witness.deploy("hoard", PIPE.formatted("hoard"), "[{nodes: '*', site: b}]");
         String put = "{\"port\":\"hoard/in\",\"client\":\"w\",\"seq\":%d,\"value\":\"" + "x".repeat(1_000_000) + "\"}";
         String take = "{\"port\":\"hoard/out\",\"client\":\"r\",\"seq\":%d,\"timeoutMs\":2000,\"done\":%d}";
         int seq = 0;
         do {
-            assertThat(++seq).as("megabytes kept").isLessThan(100);
+            assertThat(++seq).as("megabytes kept").isLessThan(lessThanMegabytes);
             assertThat(answer("put", put.formatted(seq))).isEqualTo(200);
         } while (answer("take", take.formatted(seq, 0)) == 200);
-        assertThat(seq).as("megabytes kept").isGreaterThan(64);
+        assertThat(seq).as("megabytes kept").isGreaterThan(moreThanMegabytes);
         witness.awaitProgress();
         assertThat(answer("take", take.formatted(seq + 1, seq))).isEqualTo(200);
     }
