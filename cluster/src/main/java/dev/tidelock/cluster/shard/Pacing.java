@@ -20,9 +20,16 @@ final class Pacing {
     private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final double RATE_WINDOW_SECONDS = 0.05;
 
+    /** As the engine's share of the time rises between these, its clients' gap grows to the most. */
+    private static final double EASY_WORK = 0.2;
+
+    private static final double HARD_WORK = 0.6;
+    private static final double WORK_WINDOW_SECONDS = 0.5;
+
     private final DoubleSupplier pressureGauge;
     private double pressure;
     private double inputsPerSecond;
+    private double work;
     private long commitNanos;
     private long recordAtNanos = Long.MIN_VALUE / 2;
     private long turnAtNanos = recordAtNanos;
@@ -33,9 +40,15 @@ final class Pacing {
 
     /** A turn of either kind begins. */
     void received(long nowNanos, int inputs) {
-        double decay = Math.exp((turnAtNanos - nowNanos) / 1e9 / RATE_WINDOW_SECONDS);
-        inputsPerSecond = inputsPerSecond * decay + inputs / RATE_WINDOW_SECONDS;
+        double seconds = (nowNanos - turnAtNanos) / 1e9;
+        inputsPerSecond = inputsPerSecond * Math.exp(-seconds / RATE_WINDOW_SECONDS) + inputs / RATE_WINDOW_SECONDS;
+        work *= Math.exp(-seconds / WORK_WINDOW_SECONDS);
         turnAtNanos = nowNanos;
+    }
+
+    /** That turn has ended. */
+    void worked(long tookNanos) {
+        work += tookNanos / 1e9 / WORK_WINDOW_SECONDS;
     }
 
     void logged(long nowNanos) {
@@ -59,12 +72,18 @@ final class Pacing {
 
     /** Advice for writers. */
     long requestGapNanos() {
-        return 2 * gapNanos();
+        return 2 * clientGapNanos();
     }
 
     /** How long answers that nobody is blocked on may gather. */
     long gatheringNanos() {
-        return 6 * gapNanos();
+        return 6 * clientGapNanos();
+    }
+
+    /** A hard-working engine wants fewer messages however quick its commits. Clients that wait for answers ignore it. */
+    private long clientGapNanos() {
+        double strain = Math.clamp((work - EASY_WORK) / (HARD_WORK - EASY_WORK), 0, 1);
+        return Math.max(gapNanos(), (long) (strain * MAX_GAP_NANOS));
     }
 
     private long gapNanos() {

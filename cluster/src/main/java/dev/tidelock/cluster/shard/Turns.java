@@ -116,7 +116,7 @@ final class Turns {
             pacing.logged(began);
         }
         stirred = runAll(afterBatch);
-        tally.turnNanos.add(nowNanos() - began);
+        worked(began);
     }
 
     /** Passes messages on between two whole turns, so that the gap between records delays nothing else. */
@@ -125,7 +125,7 @@ final class Turns {
         pacing.received(began, inbox.runBatch(engine));
         sendFrames(engine.fire(nowNanos()));
         stirred |= runAll(afterBatch);
-        tally.turnNanos.add(nowNanos() - began);
+        worked(began);
     }
 
     /** See {@link Engine#pass}. */
@@ -155,6 +155,12 @@ final class Turns {
         }
         stirred |= any;
         return any;
+    }
+
+    private void worked(long sinceNanos) {
+        long tookNanos = nowNanos() - sinceNanos;
+        tally.turnNanos.add(tookNanos);
+        pacing.worked(tookNanos);
     }
 
     private void sendFrames(Turn turn) {

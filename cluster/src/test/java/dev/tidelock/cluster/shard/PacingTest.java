@@ -75,6 +75,23 @@ class PacingTest {
         assertThat(pacing.nextFramesNanos() - now).isEqualTo(Pacing.MAX_GAP_NANOS / 4);
     }
 
+    @Test
+    void aHardWorkingEngineSpacesOutItsClientsButNotItsRecords() {
+        long now = 0;
+        for (int i = 0; i < 300; i++) {
+            now += 10 * MILLISECOND;
+            pacing.received(now, 1);
+            pacing.logged(now);
+            pacing.worked(8 * MILLISECOND);
+        }
+        assertThat(pacing.requestGapNanos()).isEqualTo(2 * Pacing.MAX_GAP_NANOS);
+        assertThat(pacing.nextRecordNanos(1)).isEqualTo(now);
+
+        run(now, 10, 1);
+        assertThat(pacing.requestGapNanos()).isZero();
+        assertThat(pacing.gatheringNanos()).isZero();
+    }
+
     /** Takes a hundred turns, and returns the time of the last. */
     private long run(long startNanos, int everyMillis, int inputs) {
         long now = startNanos;
