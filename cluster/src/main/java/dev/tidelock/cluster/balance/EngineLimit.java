@@ -1,0 +1,58 @@
+package dev.tidelock.cluster.balance;
+
+import com.google.common.collect.Maps;
+import com.google.common.math.Quantiles;
+import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.load.Traffic;
+import java.util.Map;
+
+/**
+ * On machines with cores to spare, what runs out first is the one thread of each engine. Clients and followers have
+ * others, so their cost must not hide that the engines are uneven. See journal/one-machine.md.
+ */
+final class EngineLimit {
+    /** A machine with more capacity than this runs its engine beside its other work. */
+    private static final double ROOMY_CORES = 1.5;
+
+    /** The engines count alone once their mean is this many cores. No move changes the mean, so none undoes another. */
+    private static final double BUSY_CORES = 0.3;
+
+    private EngineLimit() {}
+
+    /** The picture with only the engines' work in it if they are the limit, or else as it is. */
+    static Picture applyTo(Picture picture) {
+        Map<String, Double> capacities = picture.capacities();
+        double firing = picture.demands().values().stream()
+                .mapToDouble(EngineLimit::cores)
+                .sum();
+        if (capacities.isEmpty() || firing < BUSY_CORES * picture.leaders().size()) {
+            return picture;
+        }
+        double usual = Quantiles.median().compute(capacities.values());
+        if (usual <= ROOMY_CORES) {
+            return picture;
+        }
+        return new Picture(
+                picture.catalog(),
+                Map.copyOf(Maps.transformValues(capacities, cores -> cores / usual)),
+                Map.of(),
+                picture.present(),
+                picture.leaders(),
+                Map.copyOf(Maps.transformValues(picture.demands(), EngineLimit::engineAlone)),
+                picture.underWay(),
+                picture.disturbed(),
+                picture.restingParts(),
+                picture.restingShards(),
+                picture.shunned());
+    }
+
+    /** It keeps enough uses to count as busy. */
+    private static Demand engineAlone(Demand demand) {
+        double uses = Math.min(demand.traffic().uses(), Costs.RECORDS);
+        return new Demand(new Traffic(0, 0, 0, uses, 0, 0, 0, 0), cores(demand), demand.clientSite());
+    }
+
+    private static double cores(Demand demand) {
+        return Costs.firing(demand.traffic()) + demand.surplus();
+    }
+}
