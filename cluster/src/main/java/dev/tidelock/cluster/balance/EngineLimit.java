@@ -42,6 +42,7 @@ final class EngineLimit {
                 picture.underWay(),
                 picture.disturbed(),
                 picture.restingParts(),
+                picture.broughtNear(),
                 picture.restingShards(),
                 picture.shunned());
     }
