@@ -108,7 +108,7 @@ final class Planner {
 
     /** Changes that may all be made at once. */
     static List<Decision> plan(Picture picture, Tolerance tolerance) {
-        Planner planner = new Planner(picture, tolerance);
+        Planner planner = new Planner(EngineLimit.applyTo(picture), tolerance);
         planner.returnLeads();
         planner.relieveMachines();
         planner.tidy();
