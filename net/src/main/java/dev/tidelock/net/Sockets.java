@@ -24,7 +24,7 @@ public final class Sockets {
     private Sockets() {}
 
     public static EventLoopGroup newThreads(ThreadFactory factory) {
-        return new MultiThreadIoEventLoopGroup(Integer.getInteger("api", THREADS), factory, handlers());
+        return new MultiThreadIoEventLoopGroup(THREADS, factory, handlers());
     }
 
     static IoHandlerFactory handlers() {

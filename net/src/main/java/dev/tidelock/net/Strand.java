@@ -12,7 +12,7 @@ final class Strand implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Strand.class);
 
     /** A strand that works for more of the time than this would keep the loop's sockets and other strands waiting. */
-    private static final double BUSY_SHARE = Integer.getInteger("busy", 10) / 100.0;
+    private static final double BUSY_SHARE = 0.1;
 
     /** The time over which that share is averaged. */
     private static final double MEMORY_NANOS = 250e6;

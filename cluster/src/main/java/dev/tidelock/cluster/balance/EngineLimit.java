@@ -17,6 +17,9 @@ final class EngineLimit {
     /** The engines count alone once their mean is this many cores. No move changes the mean, so none undoes another. */
     private static final double BUSY_CORES = 0.3;
 
+    /** A server does about this many times its engine's work, so the planner's limits keep their meaning. */
+    private static final double WEIGHT = 4;
+
     private EngineLimit() {}
 
     /** The picture with only the engines' work in it if they are the limit, or else as it is. */
@@ -25,16 +28,14 @@ final class EngineLimit {
         double firing = picture.demands().values().stream()
                 .mapToDouble(EngineLimit::cores)
                 .sum();
-        if (capacities.isEmpty() || firing < BUSY_CORES * picture.leaders().size()) {
-            return picture;
-        }
-        double usual = Quantiles.median().compute(capacities.values());
-        if (usual <= ROOMY_CORES) {
+        if (capacities.isEmpty()
+                || firing < BUSY_CORES * picture.leaders().size()
+                || Quantiles.median().compute(capacities.values()) <= ROOMY_CORES) {
             return picture;
         }
         return new Picture(
                 picture.catalog(),
-                Map.copyOf(Maps.transformValues(capacities, cores -> cores / usual)),
+                capacities,
                 Map.of(),
                 picture.present(),
                 picture.leaders(),
@@ -50,7 +51,7 @@ final class EngineLimit {
     /** It keeps enough uses to count as busy. */
     private static Demand engineAlone(Demand demand) {
         double uses = Math.min(demand.traffic().uses(), Costs.RECORDS);
-        return new Demand(new Traffic(0, 0, 0, uses, 0, 0, 0, 0), cores(demand), demand.clientSite());
+        return new Demand(new Traffic(0, 0, 0, uses, 0, 0, 0, 0), WEIGHT * cores(demand), demand.clientSite());
     }
 
     private static double cores(Demand demand) {

@@ -21,7 +21,7 @@ final class Pacing {
     private static final double RATE_WINDOW_SECONDS = 0.05;
 
     /** As the engine's share of the time rises between these, its clients' gap grows to the most. */
-    private static final double EASY_WORK = Integer.getInteger("easy", 20) / 100.0;
+    private static final double EASY_WORK = 0.2;
 
     private static final double HARD_WORK = 0.6;
     private static final double WORK_WINDOW_SECONDS = 0.5;
@@ -93,7 +93,6 @@ final class Pacing {
 
     private long leastGapNanos() {
         double busy = (inputsPerSecond - QUIET_INPUTS_PER_SECOND) / (BUSY_INPUTS_PER_SECOND - QUIET_INPUTS_PER_SECOND);
-        return (long) (Math.clamp(busy, 0, 1) * (BUSY_GAP_NANOS + Math.clamp((work - 0.2) / 0.2, 0, 1) * EXTRA));
+        return (long) (Math.clamp(busy, 0, 1) * BUSY_GAP_NANOS);
     }
-    static final long EXTRA = Integer.getInteger("extra", 0) * 1000000L;
 }

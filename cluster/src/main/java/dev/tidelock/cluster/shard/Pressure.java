@@ -23,8 +23,6 @@ final class Pressure {
     private static final AtomicLong SAMPLED_AT_NANOS = new AtomicLong(System.nanoTime());
     private static volatile double level;
 
-    private static final int FIXED = Integer.getInteger("pressure", -1);
-
     private Pressure() {}
 
     /** It samples only when asked, so that an idle server pays nothing. */
@@ -34,7 +32,7 @@ final class Pressure {
         if (now - sampledAt > SAMPLE_NANOS && SAMPLED_AT_NANOS.compareAndSet(sampledAt, now)) {
             Thread.startVirtualThread(Pressure::sample);
         }
-        return FIXED >= 0 ? FIXED / 100.0 : level;
+        return level;
     }
 
     /** The pressure on a machine whose cores are busy for that share of the time. */

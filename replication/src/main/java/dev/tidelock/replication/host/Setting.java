@@ -42,6 +42,6 @@ final class Setting {
         self = surroundings.messenger().serverId();
         groupId = post.groupId;
         machineStrand = loop.strand();
-        writer = Boolean.getBoolean("inline") ? loop.strand() : surroundings.workers().get();
+        writer = surroundings.workers().get();
     }
 }

@@ -19,7 +19,7 @@ public final class Network implements AutoCloseable {
 
     public Network(ServerLoop loop) {
         this.loop = loop;
-        threads = loop.hasSpareCores() && !Boolean.getBoolean("shared") ? Sockets.newThreads(new DefaultThreadFactory("tidelock-api")) : loop;
+        threads = loop.hasSpareCores() ? Sockets.newThreads(new DefaultThreadFactory("tidelock-api")) : loop;
         each = ImmutableList.copyOf(threads);
         liveness = new Liveness(loop.wakingClock());
     }
