@@ -59,13 +59,14 @@ async def balancing(cluster: Cluster, cases: list[Case], crowded: str) -> AsyncI
         "load": [{"put": "lane-*/bulkIn", "share": 1, "bytes": 500, "clients": 8}, {"take": "lane-*/bulkOut"}]}))
     for name in lanes:
         await _insist(cluster, name, to=crowded)
-    with cluster.bench(workload, 12_000):
+    with cluster.bench(workload, 24_000):
         began = now()
         for name in lanes:
             await _insist(cluster, name, release=True)
         while not any(lane for lane, _ in await _balanced_since(cluster, began)):
             if now() > began + PATIENCE_S:
-                cluster.findings.append(Finding("audit", f"the balancer took no lane from {crowded}"))
+                servers = (await cluster.witness().call("top", {})).fields.get("servers")
+                cluster.findings.append(Finding("audit", f"the balancer took no lane from {crowded}: {servers}"))
                 break
             await asyncio.sleep(0.1)
         yield

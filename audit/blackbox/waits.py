@@ -10,7 +10,7 @@ from .record import Fault, Finding, Operation, Record
 from .waiting import FAILOVER_S, is_saved
 
 
-def _waits(case: Case, history: History) -> Iterator[tuple[Operation, float]]:
+def _waits(case: Case, history: History, start: float = 0) -> Iterator[tuple[Operation, float]]:
     """A put must wait while later takes queue behind one that is stuck unsaved at a failing server. All else counts."""
     takes = [each for each in history.operations if each.port == case.waiting_port]
     seq_in = {take.step: take.seq for take in takes if take.step}
@@ -27,12 +27,16 @@ def _waits(case: Case, history: History) -> Iterator[tuple[Operation, float]]:
                  if max(since, put.sent) < min(until, put.answered)
                  and (take.seq == next_served if take.step else take.seq < next_served)]
         if not any(move.overlaps(put.sent, put.answered) for move in moves):
-            yield put, _time_outside(put.sent, put.answered, stuck)
+            yield put, _time_outside(max(start, put.sent), put.answered, stuck)
     if case is FED:
         # A follower that fails holds up no put, only the items that it was to send.
         put_at = {put.item: put.answered for put in history.at("in")}
         for take in history.at("out"):
-            yield take, take.answered - max(take.sent, put_at.get(take.item, take.sent))
+            yield take, take.answered - max(start, take.sent, put_at.get(take.item, take.sent))
+
+
+def _history(case: Case, record: Record, operations: list[Operation]) -> History:
+    return History(case.name, [each for each in operations if each.connector == case.name], record.faults)
 
 
 def _time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:
@@ -46,8 +50,8 @@ def _time_outside(start: float, end: float, spans: list[tuple[float, float]]) ->
 def longest_waits(record: Record, operations: list[Operation],
                   cases: list[Case]) -> Iterator[tuple[Fault, float, Operation]]:
     """For each fault with a surviving side, the slowest always-enabled put from its start to the next fault's."""
-    wait_s = {put: seconds for case in cases if case.timed for put, seconds in _waits(
-        case, History(case.name, [each for each in operations if each.connector == case.name], record.faults))}
+    wait_s = {put: seconds for case in cases if case.timed
+              for put, seconds in _waits(case, _history(case, record, operations))}
     blackouts = [fault for fault in record.faults if fault.is_blackout]
     for fault, end in zip(record.faults, [each.began for each in record.faults[1:]] + [float("inf")]):
         during = [put for put in wait_s if fault.began < put.answered and put.sent < end
@@ -60,19 +64,15 @@ def longest_waits(record: Record, operations: list[Operation],
 
 
 def resumptions(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[tuple[Fault, str, float]]:
-    """For each restart in a cut, the longest wait after the return. Infinite if a connector needed the heal."""
+    """For each restart in a cut, the longest wait after the return. The heal comes at least 4 s later."""
     for fault in record.faults:
         if fault.rejoined:
             back, healed = fault.rejoined
-            waits = {}
-            for case in (case for case in cases if case.timed):
-                ports = {role.port for role in case.roles if role.method == "put" and role.shuns}
-                puts = [each for each in operations if each.connector == case.name and each.port in ports
-                        and back < each.answered and each.sent < healed]
-                served = any(put.step and put.answered < healed for put in puts)
-                waits[case.name] = max(put.answered - max(back, put.sent) for put in puts) if served else float("inf")
+            waits = [(wait_s, case.name) for case in cases if case.timed
+                     for put, wait_s in _waits(case, _history(case, record, operations), back)
+                     if back < put.answered and put.sent < healed]
             if waits:
-                yield fault, max(waits, key=waits.__getitem__), max(waits.values())
+                yield fault, max(waits)[1], max(waits)[0]
 
 
 def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:
