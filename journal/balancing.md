@@ -64,4 +64,26 @@ That was under the threshold, so small steal now counts. A leader that was stopp
 A setting in each client would be exact, but would do nothing until users set it. The server takes the quickest TCP handshake of each host instead.
 At first it chose the farthest site that the round trip allowed. On real machines none of 57 such moves went to the remote site, and some connectors went back and forth
 between the other two. The likely cause is that the sites' round trips include the servers' time, and so exceed a client's. It now takes the nearest fit, and follows a part's clients
-once in 10 minutes, within 30 s of finding them, since such moves were still being made after 100 s. That has not been run on real machines.
+once in 10 minutes, within 30 s of finding them, since such moves were still being made after 100 s.
+
+## On 80 real machines
+
+**The simulated world was too calm.** There the balancer made no move after its second minute. On real machines at 300,000 it made about one a second, for as long as it ran.
+
+| Commit | Change | Moves in steady load | p99 at 300,000 |
+|---|---|---|---|
+| 45d32f6 | | About one a second | 79 |
+| da8ee43 | Evening out closely ends after 16 s, instead of 12 s after its last move. Relief begins at 50% over the share, unless the machine is short of room. | No fewer | 3,850; 175; a third run was stopped after 175 s |
+| 1f77b96 | A machine is slow below 0.6 of the usual speed, instead of 0.75 | 291 in 10 minutes | 75; 93 over 10 minutes, with 627 for the worst client; a third run was stopped at its start |
+
+The first guess, that the close evening-out kept itself going, was true but not the cause. The log named ten or so machines at speeds of 0.63 to 0.75, each just under the
+threshold and each for seconds. Those that their hosts really starved were at 0.25 to 0.47. Letting every machine under 85% of its capacity be was tried in simulation only: it left a slowed
+machine half relieved, and failed 4 of 37 cases.
+
+Real losses of a core still come several times a minute among 80 machines, and each sets off an evening-out. Relieving only the slowed machine is the next thing to try.
+
+In the misses, one load machine's puts were late; at 480,000 it was the hottest `clearance` that fell behind. **The guess was its buffer of 1,024 places**, which a round reserves. So one `clearance` ran alone at 26,000, on three sets of twelve machines
+at once: as it is, with three times the credit on the buffer's turnover, and with 16,384 places. All three barely kept up, and the first did best (one-second p99s of 62 to 77 at the end, against 150 to 610, and 3,100 with an
+old backlog). The limit is the coordinator's machine.
+
+Known and left: a slowed machine's lead is lent and its part then moved 2 s later, which pauses it twice.

@@ -60,3 +60,22 @@ the copy that wins a tie, and made 2,568. With all 32 cores of a busy machine, t
 **Not solved.** A failover still costs one or two connections for each displaced client, and a reader whose takes wait sends five pings a second. So with
 thousands of clients on a few cores, its time grows with their number. On four cores that other work shared, it was 7.2 s at f345165, but puts had waited
 11 s before the kill too.
+
+## An old connection after a partition
+
+On 80 machines, one client waited 4.5 s when a cut-off site returned (45d32f6). The likely cause, from reading the code: a stream was opened on a standby connection during the cut, and dropped
+before it counted as silent, so the connection was kept with bytes in TCP's back-off. `TCP_USER_TIMEOUT` would cure that for every socket, but the server would take the reset for the client's
+death, and withdraw its saved requests. So a stream on an old connection that is not greeted within 1 s dials afresh (da8ee43). Only the Java client does this.
+
+## A crowd on four cores
+
+With 6,000 clients and three servers on four cores, a kill costs 29 to 32 s. The election takes 0.16 s. The survivor that leads two shards then has 3,900 streams on one loop,
+each with under two puts a second, so nothing batches, and it completes less than is offered. The guess was that it lacks threads. One run each, on three like machines at once:
+
+| Build | Completed of 10,000 | Longest wait | p99 before the kill |
+|---|---|---|---|
+| 1f77b96 | 7,562 | 29.6 s | 0.3 s |
+| The same, with threads by the machine's cores instead of the server's share | 9,771 | 38.0 s | 12 s |
+| 080e06c, which had 8 to 9 s on other cores | 10,060 | 32.5 s | 9 s |
+
+More threads complete more, but leave some clients behind even without a fault. This is open.

@@ -87,3 +87,31 @@ the one-second figures at the three sites. Times are in ms, and processor time i
 
 So there is one gap (`Pacing`, 58ded21), and records, frames, writers and readers wait 1, a quarter, 2 and 6 of it. The gauge of idle cores stays, as its only
 input beside the commit time: the same gap on a machine with cores to spare would only slow closed loops.
+
+## Where twelve machines stop
+
+Quaymark at 60,000, one run each, p99 at the three sites. The skeleton has 82, 84 and 91.
+
+| Design | p99 | Mean server |
+|---|---|---|
+| One loop, one gap, a large young generation | 105, 104, 122 | 63 |
+| Clients on threads of their own | 120, 137, 139 | 65 |
+| Flush to peers and the disk before engines and clients (33c4e15), with the first balancer (14a9521) | 126, 158, 147 | 63 |
+| The same with the fitted balancer and short pledges (64c3fa3), all sites together | 123 | 56 |
+| 080e06c beside that | 152 | 65 |
+
+The runs differ by their hosts as much as by their designs. **The guess was that a loop at 60% has time to spare.** It has none: the tunnel's thread preempts it 3,300 times a
+second, so it is busy by the clock on the wall, a cycle takes 10 ms, and a commit 33. Halving the rate gives little (103 ms and 51 points at 30,000), since messages
+do not halve. What is left to try is fewer messages: one connection for all of a client process's ports.
+
+## What the rebuild cost in code
+
+Both counts were meant to fall, and both rose. Constants are `static final` numbers and durations with a unit of time in their name or type.
+
+| Main code | 080e06c | 45d32f6 |
+|---|---|---|
+| `replication` and `net` | 6,093 lines, and SOFAJRaft | 8,539 |
+| `engine` | 7,800 | 12,204, with saved requests, moves and fair turns |
+| `cluster` | 8,968 | 14,206, with moves, load and the balancer |
+| `server` and `client` | 8,071 | 9,634 |
+| Timing constants in these | 154 | 221 |
