@@ -402,6 +402,8 @@ These runs shared 12 cores, two at a time, at a load of 15 to 50. Nothing was do
 | Moves | 7303863 | 9301 | 4 | 260,637 | 0.71 s, a cut | **1: finding 25** |
 | The balancer at twice the load | 7303863 | 9301 | 2 | 120,941 | 0.91 s, a kill | 0 |
 | Absences | 7303863 | 9305 | 3 | 36,047 | 1.23 s, a kill | 0 |
+| All, without the probes, sharing 8 cores with 9404 at a load of 40 to 55 | ac21b3d | 9403 | 12 | 349,753 | In a cut, 6.85 s with an empty disk, 2.06 s with an old one, and 1.53 s after a stop or a kill. Also 4.53 s through a server that had just restarted; otherwise 0.87 s | **4: findings 22 and 23**, and 88 late answers from that server |
+| Presences, beside 9403 | ac21b3d | 9404 | 10 | 56,744 | 1.90 s, `terminate`; 0.88 s after a planned restart in a cut | **1: the audit crashed.** Seven gRPC clients ended at `Unknown`, since their 40 s timeout passed in a `kill-all` of 29 s. That leaves their connectors' records incomplete, with 1,191 reports and 271 late answers. On the other 65, **finding 24 recurred**: in the first 5 s, two low puts passed a high one that had been begun 1.3 and 3.9 s before. 11 answers were late then. |
 
 24. **One item was lost and one low put passed in a cold cluster's first 2.5 s**, before any fault. The take and the high put had been begun 1.33 and 1.13 s earlier, in the
     same instant and through the same server. Plain puts took up to 1.9 s then, so they had probably not arrived. The record has when a call began and not when its bytes left, so this is not proven.
