@@ -65,7 +65,7 @@ thousands of clients on a few cores, its time grows with their number. On four c
 
 On 80 machines, one client waited 4.5 s when a cut-off site returned (45d32f6). The likely cause, from reading the code: a stream was opened on a standby connection during the cut, and dropped
 before it counted as silent, so the connection was kept with bytes in TCP's back-off. `TCP_USER_TIMEOUT` would cure that for every socket, but the server would take the reset for the client's
-death, and withdraw its saved requests. So a stream on an old connection that is not greeted within 1 s dials afresh (da8ee43). Only the Java client does this.
+death, and withdraw its saved requests. So a stream on an old connection that is not greeted within 1 s dials afresh (da8ee43). Only the Java client does this. In two more cuts, the returns cost 373 and 512 ms, against 481 and 4,555.
 
 ## A crowd on four cores
 
