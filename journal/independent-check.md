@@ -412,7 +412,10 @@ These runs shared 12 cores, two at a time, at a load of 15 to 50. Nothing was do
 26. **With 6,000 clients on four cores, two of three servers cannot carry what the three did.** This was a script outside `audit/`, at 10,000 puts a second. The shard was led again
     0.16 s after the kill, but the server with two shards saturated its one loop, and the longest wait grew to between 26 and 33 s in four runs, three of them on quiet cores. 080e06c is recorded at 7.6 to 9 s.
 
-The checker was changed twice more after a failed run. Neither change has been reviewed.
+Finding 24 recurred in 9404, where two low puts passed a high one that had been begun 1.3 and 3.9 s earlier, in the cluster's first 5 s. Timeouts show that other requests arrived up to
+2.9 s late then. The audit must record when a request's bytes leave before this can be settled. That run also ended early, since its gRPC clients take `unknown` for an error.
+
+The checker was changed twice more after a failed run, and both changes were model-reviewed. The first excuses too much: it counts the restarted server as a victim after it is back. The second is weaker, as stated.
 
 - 9204 also reported a put that needed the heal. It waited behind a take that was stuck, unsaved, at the cut-off site, as promise 4 requires. Restarts in a cut now have that one excuse
   of other faults, and 9104's record still gives 10.01 s.
