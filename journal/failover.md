@@ -207,3 +207,10 @@ optimising compiler's thresholds.
 | Keep an engine ready on followers | Rejected. Building one took 8 ms in a traced failover of 424 ms, and 288 ms only on a starved machine. |
 
 **The gain was not measured.** The comparison ran at a load average of 140, where neither side kept up. It showed only that the new rule drills where the old one did not.
+
+## Who campaigns first after a restart
+
+After a restart during a site's cut, one shard stood for 8 s more (eea563f, on a crowded machine). The restarted copy led it in the end, so it had probably won the election by
+being listed first, and then replayed 60 MB of log while a warm copy stood by. A restarted copy now waits 450 ms before it campaigns, which is longer than a running copy's longest retry.
+Marking pre-votes as cold would spare a whole cluster's restart that wait, but changes the wire format, and was not built. In the two audit runs since, stops and kills in a cut cost at most 1.5 s.
+The stall had also not recurred in runs before the change, so its gain is not shown alone.
