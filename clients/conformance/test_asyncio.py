@@ -58,3 +58,26 @@ class Asyncio(unittest.IsolatedAsyncioTestCase):
     def test_a_process_outlives_a_loop_that_had_many_sessions(self) -> None:
         program = [PYTHON, str(CLIENTS / "conformance/drivers/end_a_loop.py"), self.cluster.new_queue()[0]]
         subprocess.run(program, env=self.cluster.environment, timeout=PATIENCE_SECONDS, check=True)
+
+    def test_a_worker_that_is_cancelled_as_its_loop_ends_saves_done(self) -> None:
+        source, sink = self.cluster.new_queue()
+
+        async def work(acknowledged: asyncio.Event) -> None:
+            async with await self.connection.reader(sink, "worker") as reader:
+                await (await self.connection.writer(source)).put("a")
+                async for taken in reader:
+                    reader.acknowledge(taken.seq)
+                    acknowledged.set()
+
+        async def leave_a_worker() -> asyncio.Task[None]:
+            acknowledged = asyncio.Event()
+            worker = asyncio.create_task(work(acknowledged))
+            await asyncio.wait_for(acknowledged.wait(), PATIENCE_SECONDS)
+            return worker
+
+        async def read_done() -> int:
+            async with self.connection as connection:
+                return (await connection.reader(sink, "worker")).done_at_open
+
+        asyncio.run(leave_a_worker())
+        self.assertGreaterEqual(asyncio.run(read_done()), 1)

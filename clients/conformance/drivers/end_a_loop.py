@@ -1,4 +1,4 @@
-"""Closes a connection that has many sessions just as its event loop ends, and goes on without the loop."""
+"""Ends an event loop that has many sessions, closed or not, and goes on without the loop."""
 
 import asyncio
 import gc
@@ -7,10 +7,15 @@ import sys
 import tidelock.aio
 
 
-async def open_and_close(port: str) -> None:
-    async with tidelock.aio.connect() as connection:
-        await asyncio.gather(*(connection.writer(port, f"w{number}") for number in range(1_000)))
+async def use(port: str, sessions: int, close: bool) -> None:
+    connection = tidelock.aio.connect()
+    writers = await asyncio.gather(*(connection.writer(port) for _ in range(sessions)))
+    await writers[0].put("a")
+    if close:
+        await connection.close()
 
 
-asyncio.run(open_and_close(sys.argv[1]))
-gc.collect()
+for closing in (True, False):
+    asyncio.run(use(sys.argv[1], 500, closing))
+    gc.collect()
+asyncio.run(use(sys.argv[1], 1, True))

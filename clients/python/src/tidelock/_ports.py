@@ -24,17 +24,19 @@ def _deadline(timeout: float | None) -> float:
 
 
 class Connection:
-    """Its coroutines all run on one loop."""
+    """Its coroutines all run on the network's loop."""
 
     def __init__(self, options: ClusterOptions) -> None:
         self._servers = Servers(options)
         self._sessions: set[Session] = set()
         self._closed = False
 
-    async def open(self, port: str, options: SessionOptions, puts: bool) -> Session:
+    async def open(
+        self, port: str, options: SessionOptions, puts: bool, callers_loop: asyncio.AbstractEventLoop | None = None
+    ) -> Session:
         if self._closed:
             raise TidelockError(Code.CLOSED, "the connection is closed")
-        session = Session(self._servers, port, options, puts, self._sessions.discard)
+        session = Session(self._servers, port, options, puts, callers_loop, self._sessions.discard)
         if session.failure is None:
             self._sessions.add(session)
         try:

@@ -1,17 +1,19 @@
 """One client on one port: it numbers operations, sends them in batches, and repeats them on each new stream.
 
-Callers on any thread hand in promises, under `lock`. The rest runs on the loop, which keeps the promises only after it
-has let go of the lock. Closing cancels what waits, then saves `done` or forgets the client.
+Callers on any thread hand in promises, under `lock`. The rest runs on the network's loop, which keeps the promises only
+after it has let go of the lock, or has the callers' own loop keep them.
+Closing cancels what waits, then saves `done` or forgets the client.
 """
 
 import asyncio
+import contextlib
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
 
 from tidelock import _ports_pb2 as wire
-from tidelock._answers import Answers
+from tidelock._answers import Answers, News
 from tidelock._done import Done
 from tidelock._errors import Code, TidelockError
 from tidelock._link import Link
@@ -29,8 +31,15 @@ _MAX_BACK_OFF_TICKS = ticks(0.2)
 
 class Session:
     def __init__(
-        self, servers: Servers, port: str, options: SessionOptions, puts: bool, on_end: Callable[["Session"], None]
+        self,
+        servers: Servers,
+        port: str,
+        options: SessionOptions,
+        puts: bool,
+        callers_loop: asyncio.AbstractEventLoop | None,
+        on_end: Callable[["Session"], None],
     ) -> None:
+        self._callers_loop = callers_loop
         self._on_end = on_end
         self.port = port
         self.options = options
@@ -303,6 +312,13 @@ class Session:
     def _deliver(self) -> None:
         with self.lock:
             news, self.answers.news = self.answers.news, []
+        if self._callers_loop is None:
+            self._tell(news)
+        elif news:
+            with contextlib.suppress(RuntimeError):  # The loop has ended, so nobody waits.
+                self._callers_loop.call_soon_threadsafe(self._tell, news)
+
+    def _tell(self, news: News) -> None:
         for promise, word in news:
             if promise.done():
                 continue

@@ -46,10 +46,7 @@ class Stream:
         self.wake.set()
 
     def cancel(self) -> None:
-        """The reading task lives until gRPC has ended the call, so that closing a connection waits for that.
-
-        If many calls end after their loop has, gRPC's thread blocks, and so does whoever next collects garbage.
-        """
+        """The reading task lives until gRPC has ended the call, so that closing a connection waits for that."""
         self.dropped = True
         self._call.cancel()
         self._writing.cancel()

@@ -1,10 +1,16 @@
-"""The daemon thread that runs the loop for all blocking connections, and how other threads wait for it."""
+"""The daemon thread that runs the loop for all connections, and how other threads and loops wait for it.
+
+gRPC never runs on a caller's loop. That loop may end, or cancel every task, while calls are open; and once nobody reads
+gRPC's completions its thread blocks, and with it whoever next collects garbage.
+"""
 
 import asyncio
 import threading
 from collections.abc import Coroutine
 from concurrent.futures import Future
 from typing import Any, Generic, TypeVar
+
+import grpc
 
 _Result = TypeVar("_Result")
 
@@ -20,12 +26,30 @@ class _Network:
 
     def run(self, work: Coroutine[None, None, _Result]) -> _Result:
         self.refuse_to_block()
+        return self._start(work).result()
+
+    async def call(self, work: Coroutine[None, None, _Result]) -> _Result:
+        """Waits on the caller's loop. Cancelling the caller cancels the work."""
+        return await asyncio.wrap_future(self._start(work))
+
+    async def finish(self, work: Coroutine[None, None, None]) -> None:
+        """Like `call`, but the work goes on if the caller is cancelled."""
+        started = self._start(work)
+
+        async def watch() -> None:
+            await asyncio.shield(asyncio.wrap_future(started))
+
+        await self.call(watch())
+
+    def _start(self, work: Coroutine[None, None, _Result]) -> Future[_Result]:
         with self._lock:
             if self._loop is None:
                 self._loop = asyncio.new_event_loop()
+                # gRPC stays up from now on. Otherwise the finalizer of its last object would wait for its thread.
+                self._loop.call_soon(grpc.aio.init_grpc_aio)
                 self._thread = threading.Thread(target=self._loop.run_forever, name="tidelock", daemon=True)
                 self._thread.start()
-        return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+        return asyncio.run_coroutine_threadsafe(work, self._loop)
 
     def refuse_to_block(self) -> None:
         if threading.current_thread() is self._thread:

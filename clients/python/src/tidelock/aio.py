@@ -7,6 +7,8 @@ from typing import TypeVar, cast
 
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter
+from tidelock._session import Session
+from tidelock._threads import NETWORK
 from tidelock._values import Completed, Outcome, Refused
 from tidelock._window import Operation, Promise
 
@@ -24,7 +26,7 @@ class _Awaiting(PortSession):
 
     async def close(self) -> None:
         """Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds."""
-        await self._session.close()
+        await NETWORK.finish(self._session.close())
 
     async def __aenter__(self: _Self) -> _Self:
         return self
@@ -63,7 +65,7 @@ class Writer(PortWriter, _Awaiting):
 
     async def kept_outcomes(self) -> list[Completed | Refused]:
         """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
-        return await self._kept_outcomes()
+        return await NETWORK.call(self._kept_outcomes())
 
 
 class Reader(PortReader, _Awaiting):
@@ -106,7 +108,7 @@ class Tidelock:
     ) -> Writer:
         """See `tidelock.Tidelock.writer`."""
         options = SessionOptions(client, starting_at, window, keep_outcomes)
-        return Writer(await self._connection.open(port, options, puts=True), asyncio.Future)
+        return Writer(await self._open(port, options, puts=True), asyncio.Future)
 
     async def reader(
         self,
@@ -119,17 +121,20 @@ class Tidelock:
     ) -> Reader:
         """See `tidelock.Tidelock.reader`."""
         options = SessionOptions(client, starting_at, window, keep_outcomes)
-        return Reader(await self._connection.open(port, options, puts=False), asyncio.Future)
+        return Reader(await self._open(port, options, puts=False), asyncio.Future)
 
     async def close(self) -> None:
         """Closes every session that is still open, and then the sockets."""
-        await self._connection.close()
+        await NETWORK.finish(self._connection.close())
 
     async def __aenter__(self) -> "Tidelock":
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _open(self, port: str, options: SessionOptions, puts: bool) -> Session:
+        return await NETWORK.call(self._connection.open(port, options, puts, asyncio.get_running_loop()))
 
 
 def connect(
