@@ -67,6 +67,9 @@ public interface Admin {
      */
     void limitStoredBytes(long bytes);
 
+    /** Sets how much of the heap the requests that wait may take. Past that, more are rejected. */
+    void limitWaitingBytes(long bytes);
+
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();
 }

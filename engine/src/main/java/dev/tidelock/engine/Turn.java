@@ -19,6 +19,9 @@ public interface Turn {
     /** One byte of the host's, and then the record, which must exist. It makes no copy. */
     byte[] recordBehind(byte tag);
 
+    /** What {@link ShardState#applyOwn} needs of the turn. The rest can hold any number of values that are in no record. */
+    Turn recordOnly();
+
     /** To be called once the record has committed, in the order of the turns. Frames it causes leave next turn. */
     void onCommit();
 

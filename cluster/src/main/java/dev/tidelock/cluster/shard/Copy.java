@@ -134,8 +134,13 @@ public final class Copy implements LocalCopy {
         EngineHost current = host();
         if (current != null) {
             long bytes = heapShare();
-            current.submit(0, engine -> engine.admin().limitStoredBytes(bytes));
+            current.submit(0, engine -> limit(engine, bytes));
         }
+    }
+
+    private static void limit(Engine engine, long shareBytes) {
+        engine.admin().limitStoredBytes(shareBytes);
+        engine.admin().limitWaitingBytes(shareBytes);
     }
 
     private long heapShare() {
@@ -220,7 +225,7 @@ public final class Copy implements LocalCopy {
         @Override
         public synchronized void began(
                 long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
-            engine.admin().limitStoredBytes(heapShare());
+            limit(engine, heapShare());
             engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());

@@ -178,7 +178,7 @@ final class ShardMachine implements StateMachine {
         leading.began(term, current().lead(term, EngineHost.nowNanos()), fences, turn -> {
             byte[] record = engineRecord(turn);
             if (record.length > 0) {
-                turns.add(turn);
+                turns.add(turn.recordOnly());
             }
             return record;
         });
@@ -206,10 +206,7 @@ final class ShardMachine implements StateMachine {
     private void applyEngineRecord(ByteBuffer record) {
         Turn own = ownTurns.poll();
         if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {
-            long frameBytes = own.frames().stream()
-                    .mapToLong(frame -> frame.bytes().size())
-                    .sum();
-            backlog.add(record.remaining() + frameBytes, () -> state.applyOwn(own));
+            backlog.add(record.remaining(), () -> state.applyOwn(own));
         } else {
             ByteString bytes = UnsafeByteOperations.unsafeWrap(
                     record.array(), record.arrayOffset() + record.position(), record.remaining());

@@ -14,6 +14,7 @@ import dev.tidelock.treo.Treo;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -72,6 +73,23 @@ class ShardMachineTest {
         follower.machine.restore(new ByteArrayInputStream(snapshot.toByteArray()));
 
         assertThat(follower.itemsAsLeader()).isEqualTo(put);
+    }
+
+    @Test
+    void theBacklogKeepsNothingOfATurnButItsRecord() {
+        WeakReference<Value> waitedFor = commitATurnThatHoldsAValue();
+        System.gc();
+
+        assertThat(waitedFor.refersTo(null)).isTrue();
+        assertThat(leader.itemsAsLeader()).hasSize(1);
+    }
+
+    /** As the turn does in which a round drops an item. */
+    private WeakReference<Value> commitATurnThatHoldsAValue() {
+        Value held = Value.json("0");
+        leader.engine.admin().count(1, _ -> held.markShared());
+        put(1);
+        return new WeakReference<>(held);
     }
 
     private List<Value> put(int count) {

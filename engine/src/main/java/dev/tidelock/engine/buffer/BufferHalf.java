@@ -44,6 +44,11 @@ abstract sealed class BufferHalf {
         return end.kind() == End.Kind.PUSH && end.store.items().size() > 0;
     }
 
+    /** Whether an item that is written now would leave the shard. */
+    boolean hasWayOut() {
+        return false;
+    }
+
     void changed() {
         report.schedule();
     }
@@ -88,6 +93,11 @@ abstract sealed class BufferHalf {
                 saved = written;
                 context.closing.add(this::sendSaved);
             });
+        }
+
+        @Override
+        boolean hasWayOut() {
+            return heard && !paused && end.credit > end.store.items().end();
         }
 
         void receive(Messages.Credit credit) {

@@ -3,6 +3,7 @@ package dev.tidelock.engine.buffer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.proto.Messages;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,9 +14,10 @@ import java.util.Map;
 public final class Buffers {
     private final Map<String, BufferHalf> halves = new LinkedHashMap<>();
 
-    public Buffers(List<OwnEnd> ends) {
+    public Buffers(LivePart part, List<OwnEnd> ends) {
         join(ends);
         Rings.mark(ends);
+        part.account.onRationing(new Passes(part, ends).chore);
     }
 
     public boolean haveItemsOnTheirWay() {

@@ -49,7 +49,7 @@ public final class CellEnd extends OwnEnd {
 
         @Override
         protected boolean makesRoom() {
-            return region.emptiesBuffers;
+            return region.makesRoom();
         }
 
         @Override

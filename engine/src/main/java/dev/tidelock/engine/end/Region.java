@@ -23,6 +23,12 @@ public abstract class Region {
     public final boolean emptiesBuffers;
     public final Piece own;
 
+    /** Its next step may fill empty buffers and cells although items are rationed. */
+    public boolean hasPass;
+
+    /** A take has timed out here, and its reader is expected back until this time. */
+    public long polledUntilNanos = Long.MIN_VALUE;
+
     private final int firstEnd;
     private final Chore run;
 
@@ -71,6 +77,11 @@ public abstract class Region {
         return (OwnEnd) own.ends.get(number - firstEnd);
     }
 
+    /** Whether its empty buffers and cells take an item on a full shard, so that the buffers before them can be emptied. */
+    public boolean makesRoom() {
+        return emptiesBuffers && (!part.account.isRationed() || (hasPass && part.account.mayBorrow()));
+    }
+
     public boolean isResting() {
         return part.isResting(run);
     }
@@ -84,6 +95,8 @@ public abstract class Region {
         long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
         context.count(Counter.STEPS);
         part.steps++;
+        hasPass = false;
+        part.account.reconsiderPasses();
         if (Journal.isNegotiated(stepId)) {
             context.count(Counter.NEGOTIATED_STEPS);
         }

@@ -18,11 +18,18 @@ import org.jspecify.annotations.Nullable;
  * occupants would fill any heap so. The allowance therefore halves with each <i>notch</i> that such occupants take past
  * the limit, until even an empty occupant gets nothing. Each {@link Kind} is judged by its own occupants, so full buffers
  * never close the takes that would empty them.
+ *
+ * <p>An empty occupant that {@linkplain Occupant#makesRoom makes room} stays open for some more notches. After those, items
+ * are <i>rationed</i>: it opens only for a step that has been given a pass, and such steps may add only a few notches in all.
  */
 public final class Budget {
     private static final int NOTCHES_IN_LIMIT = 32;
     private static final int NOTCHES_BEFORE_HALVING = 8;
     private static final int NOTCHES_UNTIL_CLOSED = 16;
+    private static final int NOTCHES_UNTIL_RATIONED = 20;
+
+    /** What the steps with a pass may add to one connector's items. All connectors together get twice as much. */
+    private static final int NOTCHES_LENT = 4;
 
     /** A connector whose occupants take more than so many notches feels the shortage that much sooner. */
     private static final int NOTCHES_OF_A_HOARDER = 4;
@@ -38,7 +45,10 @@ public final class Budget {
         KEPT_TAKES(1, Limits.MODEST_BYTES),
 
         /** Lanes, and outcomes of puts. The whole allowance covers {@link Limits#OPERATIONS_PER_CLIENT} of those. */
-        CLIENTS(2, 2 * Limits.MODEST_BYTES);
+        CLIENTS(2, 2 * Limits.MODEST_BYTES),
+
+        /** Refusals of requests that timed out. They come without a step, so holding steps back does not bound them. */
+        TIMEOUTS(3, 2 * Limits.MODEST_BYTES);
 
         final int index;
         final long allowance;
@@ -59,15 +69,23 @@ public final class Budget {
 
     private long bytes;
     private long savedPutBytes;
+    private long requestBytes;
+    private long lentBytes;
     private long limitBytes = Long.MAX_VALUE;
+    private long requestLimitBytes = Long.MAX_VALUE;
     private long notchBytes = Long.MAX_VALUE;
 
     public Budget(Context context) {
-        wake = new Chore(
-                context.timers.afterMillis(WAKE_MILLIS),
-                () -> List.copyOf(heldBack).forEach(Occupant::review));
+        wake = new Chore(context.timers.afterMillis(WAKE_MILLIS), () -> {
+            List.copyOf(heldBack).forEach(Occupant::review);
+            accounts.forEach(Account::reconsiderPasses);
+        });
         reviewAll = new Chore(
-                context.sweeping::add, () -> accounts.forEach(account -> account.occupants.forEach(Occupant::review)));
+                context.sweeping::add,
+                () -> accounts.forEach(account -> {
+                    account.review();
+                    account.reconsiderPasses();
+                }));
     }
 
     public void limit(long newLimitBytes) {
@@ -77,6 +95,10 @@ public final class Budget {
         limitBytes = newLimitBytes;
         notchBytes = Math.max(Limits.MODEST_BYTES, limitBytes / NOTCHES_IN_LIMIT);
         reviewAll.run();
+    }
+
+    public void limitRequests(long newLimitBytes) {
+        requestLimitBytes = newLimitBytes;
     }
 
     /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */
@@ -117,6 +139,10 @@ public final class Budget {
         private long ownBytes;
         private long savedBytes;
         private long ownSavedPutBytes;
+        private long ownRequestBytes;
+        private long ownLentBytes;
+        private boolean borrowing;
+        private @Nullable Chore passes;
         private boolean open = true;
 
         Account(Sharing sharing) {
@@ -133,6 +159,60 @@ public final class Budget {
             return shortage(kind) >= NOTCHES_UNTIL_CLOSED;
         }
 
+        /** Whether a holder of so many bytes may have more. One that has nothing always may. */
+        public boolean allows(Kind kind, long heldBytes) {
+            return bytes <= limitBytes
+                    || heldBytes
+                            <= kind.allowance >> Math.clamp(shortage(kind) - NOTCHES_BEFORE_HALVING, 0, Long.SIZE - 1);
+        }
+
+        public boolean isRationed() {
+            return shortage(Kind.ITEMS) >= NOTCHES_UNTIL_RATIONED;
+        }
+
+        public boolean mayBorrow() {
+            return ownLentBytes / NOTCHES_LENT < notchBytes && lentBytes / (2 * NOTCHES_LENT) < notchBytes;
+        }
+
+        /** While it borrows, all that its items grow by counts as lent. */
+        public void setBorrowing(boolean now) {
+            borrowing = now;
+            if (!now) {
+                lend(-ownLentBytes);
+            }
+        }
+
+        /** The chore runs when passes may have to be given or taken back. */
+        public void onRationing(Chore chore) {
+            passes = chore;
+        }
+
+        public void reconsiderPasses() {
+            if (passes != null && open && (borrowing || isRationed())) {
+                passes.schedule();
+            }
+        }
+
+        public void review() {
+            occupants.forEach(Occupant::review);
+        }
+
+        /**
+         * Waiting requests may fill three quarters of their limit. A quarter more is for those that others wait
+         * behind, and another for connectors that have little waiting.
+         */
+        public boolean hasRoomToWait(boolean next) {
+            int quarters = ownRequestBytes < Limits.MODEST_BYTES ? 5 : (next ? 4 : 3);
+            return requestBytes / quarters < requestLimitBytes / 4;
+        }
+
+        public void countRequests(long moreBytes) {
+            if (open) {
+                ownRequestBytes += moreBytes;
+                requestBytes += moreBytes;
+            }
+        }
+
         public void countSavedPuts(long moreBytes) {
             if (open) {
                 ownSavedPutBytes += moreBytes;
@@ -146,6 +226,8 @@ public final class Budget {
                 add(kind, -ownBytes, -ownModestBytes[kind.index]);
             }
             countSavedPuts(-ownSavedPutBytes);
+            countRequests(-ownRequestBytes);
+            setBorrowing(false);
             open = false;
             accounts.remove(this);
             heldBack.removeAll(occupants);
@@ -161,12 +243,22 @@ public final class Budget {
             bytes += change;
             ownModestBytes[kind.index] += moreModestBytes;
             modestBytes[kind.index] += moreModestBytes;
+            if (borrowing && kind == Kind.ITEMS) {
+                lend(Math.max(change, -ownLentBytes));
+            }
             if (moreBytes < 0) {
                 noteFreed();
-            } else if (change > 0 && notches(kind) >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER) {
+            } else if (change > 0
+                    && kind != Kind.TIMEOUTS
+                    && notches(kind) >= NOTCHES_UNTIL_CLOSED - NOTCHES_OF_A_HOARDER) {
                 // An occupant notices a shortage with its next item, but from here on that is one item too many.
                 reviewAll.schedule();
             }
+        }
+
+        private void lend(long moreBytes) {
+            ownLentBytes += moreBytes;
+            lentBytes += moreBytes;
         }
 
         private long shortage(Kind kind) {
@@ -239,9 +331,7 @@ public final class Budget {
         }
 
         private boolean isOverAllowance() {
-            long shortage = Math.min(account.shortage(kind), NOTCHES_UNTIL_CLOSED);
-            return (shortage == NOTCHES_UNTIL_CLOSED && !makesRoom())
-                    || heapBytes > kind.allowance >> Math.max(0, shortage - NOTCHES_BEFORE_HALVING);
+            return (account.isClosed(kind) && !makesRoom()) || !account.allows(kind, heapBytes);
         }
     }
 }

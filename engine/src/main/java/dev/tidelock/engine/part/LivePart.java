@@ -115,6 +115,7 @@ public final class LivePart {
     /** Something has come from outside, which may set items moving through all the buffers. */
     public void noteActivity() {
         allowIdleSteps(IDLE_STEPS + 2L * changedInRecord.length);
+        account.reconsiderPasses();
     }
 
     public boolean isResting(Chore region) {

@@ -2,6 +2,7 @@ package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.Value;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a client's request is answered from its ledger, rejected, or left to wait in its lane. */
 final class Admission {
+    private static final int SMALL_PUT_BYTES = 256;
+
     private Admission() {}
 
     /** Handles a put, or a take if {@code value} is null. */
@@ -37,9 +40,19 @@ final class Admission {
                 && lane.port.savesRequests()
                 && !lane.part.budget.hasRoomToSave(lane.part.waitingBytes, seq == ledger.nextSeq())) {
             session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for saved puts");
+        } else if (!hasRoom(lane, seq, value, timeoutNanos)) {
+            session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for waiting requests");
         } else {
             lane.admit(session, seq, value, timeoutNanos);
         }
+    }
+
+    /** Each lane has room for its next request unless that is a large put, so a take or a small put can always bring relief. */
+    private static boolean hasRoom(ClientLane lane, long seq, @Nullable Value value, long timeoutNanos) {
+        boolean next = seq == lane.ledger.nextSeq();
+        return lane.part.account.hasRoomToWait(next)
+                || (next && (value == null || value.size() <= SMALL_PUT_BYTES))
+                || !lane.waiting.needsRoom(seq, value == null && timeoutNanos == Session.NO_TIMEOUT);
     }
 
     static void recall(Ledger ledger, PortSession session, long seq) {

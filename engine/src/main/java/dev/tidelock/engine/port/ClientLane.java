@@ -28,9 +28,9 @@ public final class ClientLane extends Lane {
     final Set<PortSession> sessions = new LinkedHashSet<>();
     final PortEnd port;
     final LivePart part;
+    final KeptOutcomes kept;
     public final Chore sweep;
 
-    private final KeptOutcomes kept;
     private final @Nullable DurableWaiting durable;
     private final long firstSeq;
     private List<Runnable> onceReleased = new ArrayList<>(0);
@@ -73,6 +73,7 @@ public final class ClientLane extends Lane {
     public void stop() {
         endSessions(Problem.NO_SUCH_PORT, "the connector is being changed");
         withdrawDetached();
+        timeouts.forgetRuns();
     }
 
     public void saveChanges() {
@@ -308,6 +309,7 @@ public final class ClientLane extends Lane {
 
     private void erase() {
         kept.close();
+        timeouts.forgetRuns();
         port.forget(this);
     }
 

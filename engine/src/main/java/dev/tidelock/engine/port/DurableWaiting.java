@@ -61,9 +61,13 @@ final class DurableWaiting {
     void restore() {
         for (Effect.Await run : ledger.savedRequests()) {
             PortSession asker = PortSession.restored(context, run.terms().ticket());
-            for (long seq = run.firstSeq(); seq <= run.lastSeq(); seq++) {
-                context.count(Counter.RESTORED_REQUESTS);
-                lane.admit(asker, seq, run.terms().value(), run.terms().timeoutNanos());
+            if (run.terms().value() == null) {
+                restoreTakes(asker, run);
+            } else {
+                for (long seq = run.firstSeq(); seq <= run.lastSeq(); seq++) {
+                    context.count(Counter.RESTORED_REQUESTS);
+                    lane.admit(asker, seq, run.terms().value(), run.terms().timeoutNanos());
+                }
             }
         }
         noteSign();
@@ -142,6 +146,23 @@ final class DurableWaiting {
         lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
     }
 
+    /** The log has any number of takes as one run, so they must take hardly more memory here. */
+    private void restoreTakes(PortSession asker, Effect.Await run) {
+        for (long seq = run.firstSeq(); seq <= run.lastSeq(); seq++) {
+            context.count(Counter.RESTORED_REQUESTS);
+            lane.waiting.add(asker, seq, null);
+            asker.noteWaiting(seq);
+        }
+        if (run.terms().timeoutNanos() == Session.NO_TIMEOUT) {
+            needsLease = true;
+        } else {
+            lane.timeouts.startRun(
+                    asker, run.firstSeq(), run.lastSeq(), run.terms().timeoutNanos());
+        }
+        lane.refresh();
+        lane.part.noteActivity();
+    }
+
     private void defer(long seq) {
         deferred.put(seq, lane.port.reliedOnUntilNanos);
         lane.port.deferring.add(this);
@@ -158,7 +179,7 @@ final class DurableWaiting {
     private void endLease() {
         needsLease = false;
         lane.withdrawDetached((session, request) -> {
-            boolean leased = request.timeoutNanos(session) == Session.NO_TIMEOUT;
+            boolean leased = lane.timeouts.timeoutNanos(session, request) == Session.NO_TIMEOUT;
             if (leased) {
                 context.count(Counter.LAPSED_REQUESTS);
             }
@@ -173,7 +194,7 @@ final class DurableWaiting {
             return null;
         }
         PortSession last = request.sessions().getLast();
-        return new Effect.Terms(request.timeoutNanos(last), last.ticket(), request.value);
+        return new Effect.Terms(lane.timeouts.timeoutNanos(last, request), last.ticket(), request.value);
     }
 
     private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {

@@ -14,6 +14,7 @@ final class KeptOutcomes extends Budget.Occupant {
 
     private final ClientLane lane;
     private long valueBytes;
+    private long timeoutBytes;
 
     KeptOutcomes(ClientLane lane) {
         super(lane.part, lane.port.kind() == End.Kind.TAKE ? Budget.Kind.KEPT_TAKES : Budget.Kind.CLIENTS);
@@ -25,7 +26,15 @@ final class KeptOutcomes extends Budget.Occupant {
     void weigh() {
         lane.part.keptBytes += lane.ledger.keptBytes() - valueBytes;
         valueBytes = lane.ledger.keptBytes();
-        weigh(lane.ledger.heapBytes());
+        if (timeoutBytes != lane.ledger.timeoutBytes()) {
+            lane.part.account.add(Budget.Kind.TIMEOUTS, lane.ledger.timeoutBytes() - timeoutBytes);
+            timeoutBytes = lane.ledger.timeoutBytes();
+        }
+        weigh(lane.ledger.heapBytes() - timeoutBytes);
+    }
+
+    boolean hasRoomForTimeout() {
+        return lane.part.account.allows(Budget.Kind.TIMEOUTS, timeoutBytes);
     }
 
     @Override

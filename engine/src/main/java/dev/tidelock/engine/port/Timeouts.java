@@ -1,10 +1,15 @@
 package dev.tidelock.engine.port;
 
+import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.End;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Ends a lane's requests whose time has passed: with a refusal where that is certain, and otherwise as unknown. */
@@ -15,9 +20,16 @@ final class Timeouts {
     /** How much of that it may wait for its region to get the time to look at it. */
     private static final long LOOK_NANOS = GRACE_NANOS / 3;
 
+    /** How long a reader whose take has timed out is expected to ask again. */
+    private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Restored takes that share their request and their timer. */
+    private record Run(long timeoutNanos, Timers.Timer timer) {}
+
     private final ClientLane lane;
     private final Context context;
     private final Chore retry;
+    private final Map<PortSession, Run> runs = new LinkedHashMap<>(0);
 
     Timeouts(ClientLane lane, Context context) {
         this.lane = lane;
@@ -29,6 +41,24 @@ final class Timeouts {
         request.keep(session, timeoutNanos, context.timers.after(timeoutNanos, () -> expire(session, request)));
     }
 
+    /** Starts one timer for all the takes that a restored session asks for. */
+    void startRun(PortSession asker, long firstSeq, long lastSeq, long timeoutNanos) {
+        Timers.Timer timer = context.timers.after(timeoutNanos, () -> expireRun(asker, firstSeq, lastSeq));
+        runs.put(asker, new Run(timeoutNanos, timer));
+    }
+
+    void forgetRuns() {
+        runs.values().forEach(run -> run.timer().cancel());
+        runs.clear();
+    }
+
+    /** The last that the session gave for the request. */
+    long timeoutNanos(PortSession session, Request request) {
+        long own = request.timeoutNanos(session);
+        Run run = own == Session.NO_TIMEOUT ? runs.get(session) : null;
+        return run == null ? own : run.timeoutNanos();
+    }
+
     void expire(PortSession session, Request request) {
         if (request.seq >= lane.waiting.gap() && request.seq >= lane.cursor) {
             giveUp(session, request, "an earlier seq has not arrived");
@@ -36,14 +66,8 @@ final class Timeouts {
             request.expiredNanos = request.expired ? request.expiredNanos : context.nowNanos;
             request.expired = true;
             lane.sweep.schedule();
-            Timers.Timer grace = context.timers.after(
-                    GRACE_NANOS,
-                    () -> giveUp(
-                            session,
-                            request,
-                            request.seq < lane.cursor || lane.port.recovering
-                                    ? "its step is in doubt"
-                                    : "an earlier seq is still waiting"));
+            Timers.Timer grace =
+                    context.timers.after(GRACE_NANOS, () -> giveUp(session, request, whyUnsettled(request)));
             request.keep(session, 0, grace);
         }
     }
@@ -53,23 +77,52 @@ final class Timeouts {
         return first != null && first.expired;
     }
 
-    /** Refuses the expired requests at the head of the lane, unless a round holds them. */
+    /** Refuses the expired requests at the head of the lane, unless a round holds them or there is no room to keep that. */
     void refuseExpired() {
         boolean behind = lane.port.region.isBehind();
         while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = lane.waiting.own(lane.position());
-            if (behind && context.nowNanos < first.expiredNanos + LOOK_NANOS) {
+            if ((behind && context.nowNanos < first.expiredNanos + LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;
             }
             Effect.Use refusal =
-                    new Effect.Use(lane.port.store.index(), lane.id, 0, first.fingerprint, null, "timeout");
+                    new Effect.Use(lane.port.store.index(), lane.id, 0, first.fingerprint, null, Ledger.TIMEOUT);
             lane.part.write(refusal);
             context.count(Counter.REFUSALS);
             lane.settled(first.seq, refusal, false);
             lane.refresh();
             lane.port.changed();
+            if (lane.port.kind() == End.Kind.TAKE) {
+                lane.port.region.polledUntilNanos = context.nowNanos + POLL_NANOS;
+            }
         }
+    }
+
+    /** A take that expires needs a request of its own, so those of a long run expire only as fast as there is room. */
+    private void expireRun(PortSession asker, long firstSeq, long lastSeq) {
+        for (long seq = firstSeq; seq <= lastSeq; seq++) {
+            Request request = lane.waiting.get(seq);
+            if (request != null && request.sessions().contains(asker)) {
+                expire(asker, lane.waiting.own(seq));
+                if (seq < lane.waiting.gap() && !lane.part.account.hasRoomToWait(false)) {
+                    long next = seq + 1;
+                    Timers.Timer timer = context.timers.after(LOOK_NANOS / 10, () -> expireRun(asker, next, lastSeq));
+                    runs.computeIfPresent(asker, (_, run) -> new Run(run.timeoutNanos(), timer));
+                    return;
+                }
+            }
+        }
+        runs.remove(asker);
+    }
+
+    private String whyUnsettled(Request request) {
+        if (request.seq < lane.cursor || lane.port.recovering) {
+            return "its step is in doubt";
+        }
+        return lane.kept.hasRoomForTimeout()
+                ? "an earlier seq is still waiting"
+                : "the shard has no memory to keep another refusal for this client; say done";
     }
 
     private void giveUp(PortSession session, Request request, String reason) {

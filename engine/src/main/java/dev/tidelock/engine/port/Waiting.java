@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's unsettled requests, by {@code seq}. It counts the bytes of their puts towards the connector's limit.
+ * One client's unsettled requests, by {@code seq}. It counts their memory towards the connector's limit and the shard's.
  *
  * <p>Readers grant takes by the thousand, and those wait long enough for the collector to copy them. So a session's
  * untimed takes all share one {@link Request}, until one of them has to change.
@@ -19,11 +19,18 @@ public final class Waiting {
     /** A saved put besides its value: its request, its timer and its run in the ledger. */
     private static final int SAVED_PUT_BYTES = 320;
 
+    /** A request that is not shared, with its timer and its run in the ledger, and without its value. */
+    private static final int REQUEST_BYTES = 256;
+
+    private static final int SLOT_BYTES = 4;
+    private static final int FREE_SLOTS = 64;
+
     private final LivePart part;
     private final boolean saved;
-    private final Ring<Request> requests;
+    private Ring<Request> requests;
     private long gap;
     private int count;
+    private int countedSlots;
 
     Waiting(LivePart part, long firstSeq, boolean saved) {
         this.part = part;
@@ -54,6 +61,7 @@ public final class Waiting {
         if (request.isShared()) {
             request = request.copyFor(seq);
             requests.set(seq, request);
+            part.account.countRequests(REQUEST_BYTES);
         }
         return request;
     }
@@ -98,6 +106,7 @@ public final class Waiting {
             release(request);
         }
         requests.dropBefore(seq + 1);
+        weighSlots();
         closeGap();
     }
 
@@ -106,11 +115,22 @@ public final class Waiting {
         release(requests.at(seq));
         requests.set(seq, null);
         gap = Math.min(gap, seq);
+        weighSlots();
+    }
+
+    /** Whether {@link #add} would take more memory, or a timer would. */
+    boolean needsRoom(long seq, boolean plain) {
+        Request known = requests.get(seq);
+        return known == null ? !plain || seq - requests.start() >= requests.capacity() : known.isShared();
     }
 
     private void put(long seq, Request request) {
         requests.set(seq, request);
         count++;
+        weighSlots();
+        if (!request.isShared()) {
+            part.account.countRequests(REQUEST_BYTES);
+        }
     }
 
     private void release(Request request) {
@@ -120,11 +140,25 @@ public final class Waiting {
                 weigh(request.value, -1);
             }
             request.clear();
+            part.account.countRequests(-REQUEST_BYTES);
+        }
+    }
+
+    /** A few slots are part of every lane. More are given back when nothing waits. */
+    private void weighSlots() {
+        if (count == 0 && requests.capacity() > FREE_SLOTS) {
+            requests = new Ring<>(requests.start());
+        }
+        int slots = Math.max(0, requests.capacity() - FREE_SLOTS);
+        if (slots != countedSlots) {
+            part.account.countRequests((long) SLOT_BYTES * (slots - countedSlots));
+            countedSlots = slots;
         }
     }
 
     private void weigh(Value value, int sign) {
         part.waitingBytes += (long) sign * value.size();
+        part.account.countRequests((long) sign * value.size());
         if (saved) {
             part.account.countSavedPuts(sign * ((long) value.size() + SAVED_PUT_BYTES));
         }

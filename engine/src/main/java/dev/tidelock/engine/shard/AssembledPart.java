@@ -52,7 +52,7 @@ final class AssembledPart {
             fragment.ends().forEach(end -> addEnd(region, saving, definitions));
             region.schedule();
         }
-        buffers = new Buffers(ends);
+        buffers = new Buffers(live, ends);
         if (!live.isAlive()) {
             live.account.close();
         }

@@ -270,6 +270,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void limitWaitingBytes(long bytes) {
+        budget.limitRequests(bytes);
+    }
+
+    @Override
     public Map<String, Long> counters() {
         return context.counters();
     }

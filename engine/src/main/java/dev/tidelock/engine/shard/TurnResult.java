@@ -20,6 +20,11 @@ record TurnResult(List<Frame> frames, @Nullable WrittenRecord written, List<Runn
     }
 
     @Override
+    public Turn recordOnly() {
+        return new TurnResult(List.of(), written, List.of());
+    }
+
+    @Override
     public void onCommit() {
         afterCommit.forEach(Runnable::run);
     }

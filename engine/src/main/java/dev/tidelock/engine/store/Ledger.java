@@ -14,25 +14,29 @@ import org.jspecify.annotations.Nullable;
  * collector has to copy.
  */
 public final class Ledger {
-    private static final int PAGE_OUTCOMES = 16;
+    /** The reason of a refusal that no step has made. */
+    public static final String TIMEOUT = "timeout";
 
     /** An outcome's share of its page. */
     private static final int OUTCOME_BYTES = 24;
+
+    private static final int PAGE_OUTCOMES = 16;
 
     /** A refusal's {@link Effect.Use} and its reason, without the characters. */
     private static final int REFUSAL_BYTES = 80;
 
     private static final class Page {
-        /** Each outcome's step, and then its fingerprint. */
-        final long[] numbers = new long[2 * PAGE_OUTCOMES];
+        /** Each outcome's step, and then its fingerprint. Null while all are 0, as those of takes that timed out are. */
+        long @Nullable [] numbers;
 
-        /** Nothing for a put, a take's {@link Value}, or the whole {@link Effect.Use} of a refusal. */
+        /** Nothing for a put, a take's {@link Value}, {@link #TIMEOUT}, or the whole {@link Effect.Use} of another refusal. */
         final @Nullable Object[] contents = new Object[PAGE_OUTCOMES];
 
         /** Spares a page that is forgotten whole a look at each of its values. */
         int keptBytes;
 
         int heapBytes;
+        int timeouts;
     }
 
     private final int end;
@@ -48,6 +52,7 @@ public final class Ledger {
     private long nextSeq;
     private long keptBytes;
     private long heapBytes;
+    private long timeouts;
 
     /** Null until a request is saved, which at most ports is never. */
     private @Nullable SavedRequests saved;
@@ -84,10 +89,13 @@ public final class Ledger {
         Page page = pageOf(seq);
         int place = placeOf(seq);
         Object content = page.contents[place];
-        return content instanceof Effect.Use refusal
-                ? refusal
-                : new Effect.Use(
-                        end, lane, page.numbers[2 * place], page.numbers[2 * place + 1], (Value) content, null);
+        long step = page.numbers == null ? 0 : page.numbers[2 * place];
+        long fingerprint = page.numbers == null ? 0 : page.numbers[2 * place + 1];
+        return switch (content) {
+            case Effect.Use refusal -> refusal;
+            case String reason -> new Effect.Use(end, lane, step, fingerprint, null, reason);
+            case null, default -> new Effect.Use(end, lane, step, fingerprint, (Value) content, null);
+        };
     }
 
     public long keptBytes() {
@@ -97,6 +105,11 @@ public final class Ledger {
     /** What the kept outcomes take of the heap, if no value is shared. */
     public long heapBytes() {
         return heapBytes;
+    }
+
+    /** The part of {@link #heapBytes} that is for refusals of requests that timed out. */
+    public long timeoutBytes() {
+        return timeouts * OUTCOME_BYTES;
     }
 
     void forEachValue(Consumer<Value> action) {
@@ -148,10 +161,13 @@ public final class Ledger {
         if (place == PAGE_OUTCOMES - 1) {
             open = null;
         }
-        page.numbers[2 * place] = outcome.step();
-        page.numbers[2 * place + 1] = outcome.fingerprint();
-        page.contents[place] = outcome.refusal() == null ? outcome.value() : outcome;
-        count(page, bytes(page.contents[place]), heapBytes(page.contents[place]));
+        if (outcome.step() != 0 || outcome.fingerprint() != 0) {
+            page.numbers = page.numbers == null ? new long[2 * PAGE_OUTCOMES] : page.numbers;
+            page.numbers[2 * place] = outcome.step();
+            page.numbers[2 * place + 1] = outcome.fingerprint();
+        }
+        page.contents[place] = content(outcome);
+        count(page, page.contents[place], 1);
         if (page.contents[place] instanceof Value value) {
             sharing.added(value);
         }
@@ -167,10 +183,10 @@ public final class Ledger {
             Page page = pageOf(done + 1);
             int place = placeOf(done + 1);
             if (done + PAGE_OUTCOMES - place <= lastSeq && sharing.savedBytes() == 0) {
-                count(page, -page.keptBytes, -page.heapBytes);
+                count(page, -page.keptBytes, -page.heapBytes, -page.timeouts);
                 done += PAGE_OUTCOMES - place;
             } else {
-                count(page, -bytes(page.contents[place]), -heapBytes(page.contents[place]));
+                count(page, page.contents[place], -1);
                 if (page.contents[place] instanceof Value value) {
                     sharing.dropped(value);
                 }
@@ -187,7 +203,20 @@ public final class Ledger {
         }
     }
 
-    private void count(Page page, int moreBytes, int moreHeapBytes) {
+    private static @Nullable Object content(Effect.Use outcome) {
+        if (outcome.refusal() == null) {
+            return outcome.value();
+        }
+        return outcome.value() == null && TIMEOUT.equals(outcome.refusal()) ? TIMEOUT : outcome;
+    }
+
+    private void count(Page page, @Nullable Object content, int sign) {
+        count(page, sign * bytes(content), sign * heapBytes(content), content instanceof String ? sign : 0);
+    }
+
+    private void count(Page page, int moreBytes, int moreHeapBytes, int moreTimeouts) {
+        page.timeouts += moreTimeouts;
+        timeouts += moreTimeouts;
         page.heapBytes += moreHeapBytes;
         heapBytes += moreHeapBytes;
         page.keptBytes += moreBytes;

@@ -31,6 +31,11 @@ public final class Ring<T> {
         return (int) (end - start);
     }
 
+    /** How many elements it has made room for. */
+    public int capacity() {
+        return slots.length;
+    }
+
     /** Null in a gap and outside the window. */
     @SuppressWarnings("unchecked")
     public @Nullable T get(long index) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemoryTest {
     private static final int MEBIBYTE = 1 << 20;
     private static final int LIMIT = 10 * MEBIBYTE;
+    private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
 
     /** With a limit this small, a notch is a mebibyte. One turn may add a record's worth. */
     private static final int CEILING_MEBIBYTES = 10 + 16 + 5;
@@ -87,6 +88,109 @@ class MemoryTest {
         List<Service> readers = each(count, index -> cluster.open("b[" + index + "]"));
         cluster.run(1000, () -> readers.forEach(reader -> reader.keepOpen(1)));
         assertThat(readers).allMatch(reader -> reader.completions() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void copiesThatStepsMakeOfOneItemStopAtACeilingAndEachReaderCanHaveItsOwn(int stages) {
+        Lockstep cluster = fanOfCopies(stages);
+        assertThat(cluster.loggedBytes()).isLessThan((CEILING_MEBIBYTES + 4L) * MEBIBYTE);
+
+        for (int index = 60; index > 0; index--) {
+            Service reader = cluster.open("out[" + index + "]");
+            reader.take();
+            cluster.runUntil(100, () -> reader.completions() == 1);
+            reader.session.done(1);
+        }
+    }
+
+    @Test
+    void readersThatAllWaitAtOnceGetTheirCopiesThroughLongChains() {
+        Lockstep cluster = fanOfCopies(3);
+        List<Service> readers = each(60, index -> cluster.open("out[" + index + "]"));
+        cluster.run(2000, () -> readers.forEach(reader -> reader.keepOpen(1)));
+        assertThat(readers).allMatch(reader -> reader.completions() == 1);
+    }
+
+    @Test
+    void aReaderThatOnlyPollsGetsItsCopy() {
+        Lockstep cluster = fanOfCopies(3);
+        Service reader = cluster.open("out[60]");
+        reader.session.take(1, 0);
+        assertThat(reader.hears()).containsExactly("1 refused");
+        reader.session.take(2, 0);
+        assertThat(reader.hears()).containsExactly("2 completed");
+    }
+
+    @Test
+    void refusalsThatNobodyReleasesStopAtACeilingAndStopNobodyElse() {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<10>(in, out) }", "");
+        cluster.host(0).engine.admin().limitStoredBytes(4 * MEBIBYTE);
+        int polls = 8192;
+        Service last = null;
+        for (int client = 0; client < 120; client++) {
+            last = cluster.open("out", "poller-" + client);
+            for (int seq = 1; seq <= polls; seq++) {
+                last.session.take(seq, 0);
+            }
+            cluster.run(client < 60 ? 3 : 350);
+        }
+        assertThat(cluster.count("refusals")).isBetween(4L * MEBIBYTE / 24, 20L * MEBIBYTE / 24);
+        List<String> heard = last.hears();
+        assertThat(heard).contains("1 refused", polls + " unknown");
+
+        long refused = heard.stream().filter(news -> news.endsWith("refused")).count();
+        last.session.done(refused);
+        last.session.take(refused + 1, 0);
+        assertThat(last.hears()).containsExactly((refused + 1) + " refused");
+        cluster.open("in").put(Service.item(1));
+        drain(cluster, "out", 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sync", "lossy"})
+    void timedTakesAreRejectedOnceTheyFillTheShardButEachReaderMayAskForOne(String channel) {
+        Lockstep cluster = new Lockstep("(in, out) { " + channel + "(in, out) }", "");
+        cluster.host(0).engine.admin().limitWaitingBytes(LIMIT);
+        Service greedy = cluster.open("out", "greedy");
+        IntStream.rangeClosed(1, 60_000).forEach(seq -> greedy.session.take(seq, HOUR_NANOS));
+        assertThat(greedy.hears()).hasSizeBetween(20_000, 40_000).allMatch(news -> news.endsWith("TOO_MANY"));
+
+        Service modest = cluster.open("out", "modest");
+        modest.session.take(1, HOUR_NANOS);
+        assertThat(modest.hears()).isEmpty();
+        greedy.session.close();
+        modest.session.take(2, HOUR_NANOS);
+        assertThat(modest.hears()).isEmpty();
+    }
+
+    @Test
+    void waitingPutsOfManyWritersAreRejectedOnceTheyFillTheShard() {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
+        cluster.host(0).engine.admin().limitWaitingBytes(LIMIT);
+        List<Service> writers = each(20, index -> cluster.open("in", "writer-" + index));
+        writers.forEach(writer -> writer.put(bytes(MEBIBYTE)));
+        assertThat(writers.stream().filter(writer -> writer.hears().isEmpty())).hasSize(10);
+
+        drain(cluster, "out", 10);
+        writers.getLast().session.put(1, bytes(MEBIBYTE), Session.NO_TIMEOUT);
+        assertThat(writers.getLast().hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void moreSavedTakesThanFitAreRestoredAsRunsAndStillTimeOut() {
+        Lockstep cluster = new Lockstep("(in, out) { lossy(in, out) }", "");
+        Service gone = cluster.open("out", "gone");
+        IntStream.rangeClosed(1, 60_000).forEach(seq -> gone.session.take(seq, Clock.MILLISECOND * 500));
+        cluster.run(10);
+        cluster.elect(0);
+        cluster.host(0).engine.admin().limitWaitingBytes(LIMIT);
+
+        Service other = cluster.open("out", "other");
+        IntStream.rangeClosed(1, 1000).forEach(seq -> other.session.take(seq, HOUR_NANOS));
+        assertThat(other.hears()).isEmpty();
+        assertThat(cluster.count("refusals")).isZero();
+        cluster.runUntil(2000, () -> cluster.count("refusals") == 60_000);
     }
 
     @Test
@@ -200,6 +304,19 @@ class MemoryTest {
         System.gc();
         assertThat(caller.refersTo(null)).isTrue();
         cluster.run(1);
+    }
+
+    /** One item of nearly a mebibyte waits for 60 readers, each behind so many transformers between buffers. */
+    private static Lockstep fanOfCopies(int stages) {
+        Lockstep cluster = limited("""
+                (in, out[1..60]) { for i = 1..60 {
+                  fifo1(in, a[i][0])
+                  for k = 1..%d { transformer<"[value]">(a[i][k - 1], b[i][k]) fifo1(b[i][k], a[i][k]) }
+                  sync(a[i][%d], out[i])
+                } }""".formatted(stages, stages), "");
+        cluster.open("in").put(text(1_000_000));
+        cluster.run(200);
+        return cluster;
     }
 
     private static WeakReference<Service> putAndLeave(Lockstep cluster, boolean completes) {
