@@ -127,14 +127,12 @@ class MemoryTest {
         Lockstep cluster = new Lockstep("(in, out) { fifo<10>(in, out) }", "");
         cluster.host(0).engine.admin().limitStoredBytes(4 * MEBIBYTE);
         int polls = 8192;
-        Service last = null;
-        for (int client = 0; client < 120; client++) {
-            last = cluster.open("out", "poller-" + client);
-            for (int seq = 1; seq <= polls; seq++) {
-                last.session.take(seq, 0);
-            }
-            cluster.run(client < 60 ? 3 : 350);
+        List<Service> pollers = each(120, index -> cluster.open("out", "poller-" + index));
+        for (Service poller : pollers) {
+            IntStream.rangeClosed(1, polls).forEach(seq -> poller.session.take(seq, 0));
+            cluster.run(350);
         }
+        Service last = pollers.getLast();
         assertThat(cluster.count("refusals")).isBetween(4L * MEBIBYTE / 24, 20L * MEBIBYTE / 24);
         List<String> heard = last.hears();
         assertThat(heard).contains("1 refused", polls + " unknown");
