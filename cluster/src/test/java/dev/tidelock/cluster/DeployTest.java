@@ -134,6 +134,21 @@ class DeployTest {
     }
 
     @Test
+    void itemsStayItemsWhenTheirPutPortIsRemoved() {
+        String closed = "main(new, out) { fifo<8>(old, out) fifo<8>(new, out) }";
+        cluster.deploy("closed", closed.replace("main(", "main(old, "));
+        new TestClient(cluster, "closed", "old").put(1);
+        cluster.deploy("closed", closed);
+        cluster.deploy("closed", closed, at("*", "c"));
+
+        assertRefused(() -> cluster.admin().undeploy(new Undeploy("closed", false)), "old->out holds 1 item");
+        assertRefused(() -> cluster.deploy("closed", "main(new, out) { fifo<8>(new, out) }"), "old->out holds 1 item");
+        assertThat(new TestClient(cluster, "closed", "out").take()).isEqualTo("1");
+        assertThat(cluster.admin().undeploy(new Undeploy("closed", false)).dropped())
+                .isZero();
+    }
+
+    @Test
     void aValueInACellIsDroppedOnlyByForce() {
         String cell = "import reo.shiftlossyfifo1; main(in, out) { shiftlossyfifo1(in, out) }";
         cluster.deploy("cell", cell);

@@ -2,7 +2,13 @@ package dev.tidelock.compiler;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 
 /** Nodes and channels as the vertices of one graph, whose edges point the way that items go. */
 final class FlowGraph {
@@ -17,7 +23,11 @@ final class FlowGraph {
     /** Towards where items come from, or where they go. */
     enum Direction {
         UP,
-        DOWN
+        DOWN;
+
+        Direction opposite() {
+            return this == UP ? DOWN : UP;
+        }
     }
 
     private final List<Long> labels = new ArrayList<>();
@@ -46,6 +56,41 @@ final class FlowGraph {
 
     List<Edge> edges(int vertex, Direction direction) {
         return (direction == Direction.UP ? up : down).get(vertex);
+    }
+
+    /** The starts, and all that lies beyond them. */
+    BitSet reach(Collection<Integer> starts, Direction direction) {
+        BitSet reached = new BitSet();
+        spread(starts, direction, _ -> true, (vertex, _) -> reached.set(vertex));
+        return reached;
+    }
+
+    /** Visits the starts and the admitted vertices beyond, nearest first, each with its neighbours on shortest ways. */
+    void spread(
+            Collection<Integer> starts,
+            Direction direction,
+            IntPredicate admits,
+            BiConsumer<Integer, List<Integer>> visit) {
+        Set<Integer> seen = new HashSet<>(starts);
+        Set<Integer> previous = Set.of();
+        for (Set<Integer> layer = new HashSet<>(starts); !layer.isEmpty(); ) {
+            Set<Integer> next = new HashSet<>();
+            for (int vertex : layer) {
+                visit.accept(
+                        vertex,
+                        edges(vertex, direction.opposite()).stream()
+                                .map(Edge::to)
+                                .filter(previous::contains)
+                                .toList());
+                for (Edge edge : edges(vertex, direction)) {
+                    if (admits.test(edge.to()) && seen.add(edge.to())) {
+                        next.add(edge.to());
+                    }
+                }
+            }
+            previous = layer;
+            layer = next;
+        }
     }
 
     /** The strongly connected components, by Kosaraju's two walks. Each comes after all from which items reach it. */

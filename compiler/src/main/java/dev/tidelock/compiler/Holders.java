@@ -10,7 +10,10 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -18,25 +21,38 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds all that holds items in one planned connector, and the {@link Profile} of each. */
 final class Holders {
     private static final long ANY_PORT = Hashes.of("port");
+    private static final PortSet DRAIN = PortSet.of("/drain", true);
 
-    private record Found(Holder holder, String sort, int vertex) {}
+    private record Found(Holder holder, String sort, int vertex, long tokens) {}
 
     final List<Profile> profiles = new ArrayList<>();
     final List<Holder> deadLetters = new ArrayList<>();
 
     /** Every circuit's number is below this. */
-    final int circuits;
+    final int circuitLimit;
 
     private final Wiring wiring;
     private final FlowGraph graph = new FlowGraph();
     private final Map<Integer, PortSet> ports = new LinkedHashMap<>();
     private final List<Found> found = new ArrayList<>();
     private final Map<Primitive, Long> labels = new HashMap<>();
+    private final Map<Integer, PortSet> namedPorts = new HashMap<>();
+
+    /** The region of each channel that judges or rewrites items. */
+    private final Map<Integer, Integer> expressions = new HashMap<>();
+
+    private final BitSet prefilled = new BitSet();
+    private final BitSet spouts = new BitSet();
+    private final Circuits circuits;
 
     Holders(Connector connector, Plan plan, Set<String> commonPorts) {
         wiring = new Wiring(connector);
@@ -47,8 +63,40 @@ final class Holders {
         connector.channels().stream()
                 .filter(channel -> !Wiring.isFifo(channel))
                 .forEach(channel -> addChannel(channel, cellNames));
-        circuits = graph.size();
-        profile();
+        circuitLimit = graph.size();
+        circuits = profile();
+    }
+
+    /** The holders into which the contents of these can get, and these. */
+    List<Profile> downstreamOf(Collection<Profile> sources) {
+        return within(graph.reach(sources.stream().map(Profile::vertex).toList(), Direction.DOWN));
+    }
+
+    /** The holders whose items have met the tokens of the chosen circuits, or will. */
+    List<Profile> steeredBy(IntPredicate chosen) {
+        List<Integer> met = IntStream.range(0, graph.size())
+                .filter(vertex -> circuits.of(vertex) != Succession.NO_CIRCUIT && chosen.test(circuits.of(vertex)))
+                .boxed()
+                .flatMap(vertex -> circuits.steered(vertex).stream())
+                .toList();
+        BitSet reached = graph.reach(met, Direction.DOWN);
+        reached.or(graph.reach(met, Direction.UP));
+        return within(reached);
+    }
+
+    /** The holders to which neither a put's item can get, nor one that the connector makes or starts with. */
+    List<Profile> unfed() {
+        BitSet fed = graph.reach(
+                IntStream.concat(prefilled.stream(), spouts.stream()).boxed().toList(), Direction.DOWN);
+        return profiles.stream()
+                .filter(profile -> profile.puts().isEmpty() && !fed.get(profile.vertex()))
+                .toList();
+    }
+
+    private List<Profile> within(BitSet vertices) {
+        return profiles.stream()
+                .filter(profile -> vertices.get(profile.vertex()))
+                .toList();
     }
 
     private void addPort(Connector.Port port, boolean common) {
@@ -56,6 +104,7 @@ final class Holders {
         boolean put = port.operation() == Operation.PUT;
         graph.connect(put ? vertex : port.node(), put ? port.node() : vertex, 0);
         ports.put(vertex, PortSet.of(port.name(), common));
+        namedPorts.put(vertex, PortSet.of(port.name(), true));
     }
 
     private void addBuffers(Plan plan) {
@@ -66,7 +115,7 @@ final class Holders {
                 .filter(end -> end.kind() == End.Kind.PUSH)
                 .forEach(end -> {
                     if (end.node() == End.NO_NODE) {
-                        Slot slot = new Slot(end.name(), Integer.MAX_VALUE, false);
+                        Slot slot = new Slot(end.name(), Integer.MAX_VALUE, 0);
                         deadLetters.add(new Holder(End.Kind.POP, end.name(), List.of(slot)));
                     } else {
                         firstNodes.add(StateNames.firstNode(end.name()));
@@ -77,20 +126,24 @@ final class Holders {
         IdentityHashMap<Chain, Slot> slots = new IdentityHashMap<>();
         for (Chain chain : chains.all()) {
             String name = bufferNames.buffer(chain.from(), chain.to());
-            slots.put(chain, new Slot(name, chain.capacity(), !chain.initial().isEmpty()));
+            slots.put(chain, new Slot(name, chain.capacity(), chain.initial().size()));
         }
         StateNames lineNames = new StateNames(wiring);
         for (List<Chain> line : chains.lines()) {
             int from = line.getFirst().from();
             int to = line.getLast().to();
-            int vertex = graph.add(Hashes.of("fifo"
-                    + line.reversed().stream()
-                            .flatMap(chain -> chain.initial().stream())
-                            .toList()));
+            List<Value> initial = line.reversed().stream()
+                    .flatMap(chain -> chain.initial().stream())
+                    .toList();
+            int vertex = graph.add(Hashes.of("fifo" + initial));
+            prefilled.set(vertex, !initial.isEmpty());
             graph.connect(from, vertex, 0);
             graph.connect(vertex, to, 0);
             List<Slot> buffers = line.reversed().stream().map(slots::get).toList();
-            found.add(new Found(new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers), "", vertex));
+            long tokens = initial.stream()
+                    .mapToLong(token -> Hashes.of(token.toString()))
+                    .sum();
+            found.add(new Found(new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers), "", vertex, tokens));
         }
     }
 
@@ -108,15 +161,22 @@ final class Holders {
         for (int index = 0; index < channel.outputs().size(); index++) {
             graph.connect(vertex, channel.outputs().get(index), ordered ? index : 0);
         }
+        if (primitive instanceof Primitive.Filter
+                || primitive instanceof Primitive.Transformer
+                || primitive instanceof Primitive.Rules) {
+            expressions.put(vertex, wiring.region(channel));
+        }
+        spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
+            prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));
             for (Primitive.Cell cell : rules.cells()) {
-                Slot slot = new Slot(names.cell(channel, cell), 1, cell.initial() != null);
-                found.add(new Found(new Holder(End.Kind.CELL, slot.name(), List.of(slot)), cell.name(), vertex));
+                Slot slot = new Slot(names.cell(channel, cell), 1, cell.initial() == null ? 0 : 1);
+                found.add(new Found(new Holder(End.Kind.CELL, slot.name(), List.of(slot)), cell.name(), vertex, 0));
             }
         }
     }
 
-    private void profile() {
+    private Circuits profile() {
         Ways ways = new Ways(graph);
         PortSet[] puts = ways.ports(Direction.UP, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
         PortSet[] takes = ways.ports(Direction.DOWN, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
@@ -125,14 +185,16 @@ final class Holders {
         long[] out = ways.digests(Direction.DOWN, graph::label);
         long[] shapes =
                 ways.digests(Direction.DOWN, vertex -> ports.containsKey(vertex) ? ANY_PORT : graph.label(vertex));
-        Surroundings surroundings = new Surroundings(graph, List.copyOf(ports.keySet()));
-        DisjointSets tokenCircuits = tokenCircuits(puts);
+        Circuits tokens = new Circuits(graph, vertex -> puts[vertex].isEmpty(), prefilled, in, out);
+        Surroundings surroundings = new Surroundings(
+                graph, List.copyOf(ports.keySet()), vertex -> graph.label(vertex) + tokens.position(vertex));
+        IntFunction<Profile.Treatment> treatments = treatments(ways, gates);
         for (Found each : found) {
             int vertex = each.vertex();
             Holder holder = each.holder();
-            boolean tokensOnly = holder.kind() == End.Kind.POP && puts[vertex].isEmpty();
             profiles.add(new Profile(
                     holder,
+                    vertex,
                     each.sort(),
                     puts[vertex],
                     takes[vertex],
@@ -141,16 +203,48 @@ final class Holders {
                     ways.past(vertex, Direction.DOWN, out),
                     ways.past(vertex, Direction.DOWN, shapes),
                     surroundings.of(vertex),
+                    treatments.apply(vertex),
+                    tokens.places(vertex),
                     Wiring.isMain(holder.name()) ? holder.name() : "",
-                    tokensOnly ? tokenCircuits.find(vertex) : Succession.NO_CIRCUIT));
+                    each.tokens(),
+                    tokens.of(vertex)));
         }
+        return tokens;
+    }
+
+    /** An expression on the way to a drain can decide whether an item enters any buffer that its region writes. */
+    private IntFunction<Profile.Treatment> treatments(Ways ways, PortSet[] gates) {
+        long[] guards = new long[wiring.regionCount];
+        expressions.forEach((vertex, region) -> guards[region] += gates[vertex].isEmpty() ? 0 : graph.label(vertex));
+        IntToLongFunction own = vertex -> expressions.containsKey(vertex) ? graph.label(vertex) : FlowGraph.PLAIN;
+        long[] entering = new long[graph.size()];
+        found.stream()
+                .filter(each -> each.holder().kind() == End.Kind.POP)
+                .forEach(each -> entering[each.vertex()] = guards[
+                        wiring.region(graph.edges(each.vertex(), Direction.UP)
+                                .getFirst()
+                                .to())]);
+        PortSet[] before = ways.routes(
+                Direction.UP,
+                vertex -> namedPorts.getOrDefault(vertex, PortSet.NONE),
+                vertex -> own.applyAsLong(vertex) + entering[vertex]);
+        PortSet[] after = ways.routes(
+                Direction.DOWN, vertex -> namedPorts.getOrDefault(vertex, isDrain(vertex) ? DRAIN : PortSet.NONE), own);
+        // A cell's own rules may be edited: it is the channels around them that count.
+        return vertex -> expressions.containsKey(vertex)
+                ? new Profile.Treatment(past(vertex, Direction.UP, before), past(vertex, Direction.DOWN, after))
+                : new Profile.Treatment(before[vertex], after[vertex]);
+    }
+
+    private PortSet past(int vertex, Direction direction, PortSet[] routes) {
+        return PortSet.union(graph.edges(vertex, direction).stream()
+                .map(edge -> routes[edge.to()].through(edge.role()))
+                .toList());
     }
 
     /** For a channel with no output, the ports on the ways through its inputs. */
     private PortSet drained(int vertex, PortSet[] puts, PortSet[] takes) {
-        if (vertex < wiring.nodeCount()
-                || ports.containsKey(vertex)
-                || !graph.edges(vertex, Direction.DOWN).isEmpty()) {
+        if (!isDrain(vertex)) {
             return PortSet.NONE;
         }
         return PortSet.union(graph.edges(vertex, Direction.UP).stream()
@@ -158,15 +252,9 @@ final class Holders {
                 .toList());
     }
 
-    private DisjointSets tokenCircuits(PortSet[] puts) {
-        DisjointSets joined = new DisjointSets(graph.size());
-        for (int vertex = 0; vertex < graph.size(); vertex++) {
-            if (puts[vertex].isEmpty()) {
-                for (FlowGraph.Edge edge : graph.edges(vertex, Direction.UP)) {
-                    joined.join(vertex, edge.to());
-                }
-            }
-        }
-        return joined;
+    private boolean isDrain(int vertex) {
+        return vertex >= wiring.nodeCount()
+                && !ports.containsKey(vertex)
+                && graph.edges(vertex, Direction.DOWN).isEmpty();
     }
 }

@@ -39,7 +39,9 @@ final class Pairing {
     private final List<Profile> next;
     private final IdentityHashMap<Profile, Profile> partners = new IdentityHashMap<>();
     private final IdentityHashMap<Profile, String> doubts = new IdentityHashMap<>();
-    private final Set<Service> vacancies = new HashSet<>();
+
+    /** The services, and the places in circuits, of the new holders that have no partner. */
+    private final Set<Object> vacancies = new HashSet<>();
 
     Pairing(List<Profile> old, List<Profile> next) {
         this.old = old;
@@ -51,7 +53,10 @@ final class Pairing {
                 ? null
                 : List.of(profile.mainName(), profile.wayIn()));
         dropDoubtful();
-        alone(next).forEach(profile -> vacancies.add(Service.of(profile)));
+        alone(next).forEach(profile -> {
+            vacancies.add(Service.of(profile));
+            vacancies.addAll(profile.places());
+        });
     }
 
     @Nullable
@@ -61,12 +66,15 @@ final class Pairing {
 
     /** The end of a sentence about an old holder with no partner. */
     String whyAlone(Profile profile) {
-        boolean contested = profile.owners().hasCommon() && vacancies.contains(Service.of(profile));
+        boolean contested = profile.owners().hasCommon()
+                && (vacancies.contains(Service.of(profile))
+                        || profile.places().stream().anyMatch(vacancies::contains));
         return doubts.getOrDefault(profile, contested ? "has no clear successor in the new connector" : GONE);
     }
 
     private void pairUnchanged() {
         pairWithinService(Profile::likeness);
+        pairCircuits();
         for (int view = 0; view < Surroundings.VIEWS; view++) {
             int chosen = view;
             pairWithinService(profile -> List.of(
@@ -75,6 +83,21 @@ final class Pairing {
         pairWithinService(profile ->
                 List.of(profile.wayIn(), profile.wayOut(), profile.holder().capacity()));
         pairWithinService(profile -> List.of(profile.wayIn(), profile.wayOut()));
+    }
+
+    /** The places of a circuit that is not edited itself all find their partners at once. */
+    private void pairCircuits() {
+        for (int view = 0; view < Circuits.VIEWS; view++) {
+            int chosen = view;
+            Evidence place = profile -> profile.places().isEmpty()
+                    ? null
+                    : List.of(profile.sort(), profile.places().get(chosen));
+            pairWithinService(place);
+            // All views but the last have the names of ports in them.
+            if (view < Circuits.VIEWS - 1) {
+                pair(place);
+            }
+        }
     }
 
     /** With the same way out, an item arrives as it would have. With the same way in, it could have got there. */

@@ -48,6 +48,18 @@ final class PortSet {
                 sets.stream().anyMatch(set -> set.hasStranger));
     }
 
+    /** For a set of routes to or from ports: the same routes, each with one more channel on it. */
+    PortSet through(long label) {
+        return label == FlowGraph.PLAIN
+                ? this
+                : new PortSet(
+                        Arrays.stream(common)
+                                .map(route -> Hashes.of(label, route))
+                                .sorted()
+                                .toArray(),
+                        hasStranger);
+    }
+
     boolean isEmpty() {
         return common.length == 0 && !hasStranger;
     }

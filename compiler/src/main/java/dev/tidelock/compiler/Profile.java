@@ -13,10 +13,14 @@ import java.util.List;
  * @param wayOut the same for where they go
  * @param wayOutShape {@code wayOut} without the names of ports
  * @param surroundings digests of what is around it in any direction, the widest view first
+ * @param treatment the expressions that its items have passed, and will
+ * @param places where it is in a circuit of tokens, in each of {@link Circuits#VIEWS}; empty if no token comes to it
  * @param mainName its name if that has only nodes of the main component, and otherwise empty
+ * @param tokens a sum of digests of the items with which a buffer starts
  */
 record Profile(
         Succession.Holder holder,
+        int vertex,
         String sort,
         PortSet puts,
         PortSet takes,
@@ -25,8 +29,21 @@ record Profile(
         long wayOut,
         long wayOutShape,
         List<Long> surroundings,
+        Treatment treatment,
+        List<Long> places,
         String mainName,
+        long tokens,
         int circuit) {
+
+    /** Routes from the put ports and to the take ports, known by the expressions that judge or rewrite items on them. */
+    record Treatment(PortSet before, PortSet after) {
+        /** Whether an item that is handed over ends as in the old connector, or as if it had been put to the new. */
+        boolean goesOnIn(Treatment heir) {
+            return after.digest == heir.after.digest
+                    || before.digest == heir.before.digest
+                    || (!before.isEmpty() && !before.exceeds(heir.before));
+        }
+    }
 
     /** The readers of its items. What nobody reads serves those whom it lets through. */
     PortSet owners() {

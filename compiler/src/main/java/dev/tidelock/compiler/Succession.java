@@ -8,7 +8,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,41 +32,45 @@ public final class Succession {
         public long capacity() {
             return slots.stream().mapToLong(Slot::capacity).sum();
         }
+
+        /** How many items it starts with. */
+        public long initial() {
+            return slots.stream().mapToLong(Slot::initial).sum();
+        }
     }
 
-    /** A buffer or a cell by its name in the plan. {@code prefilled} if it does not start empty. */
-    public record Slot(String name, int capacity, boolean prefilled) {}
+    /** A buffer or a cell by its name in the plan. It starts with {@code initial} items. */
+    public record Slot(String name, int capacity, int initial) {}
 
     /**
      * What becomes of one holder. Only those of dead letters can have the same heir.
      *
      * @param remark whom the heir serves, or why there is none, as the end of a sentence about {@code before}
-     * @param circuit the same for all buffers among which the connector's own tokens go round
+     * @param circuit the same for all holders among which the connector's own tokens go round
+     * @param mistreats whether items that went to the heir would pass other expressions than either connector gives them
      */
-    public record Match(Holder before, @Nullable Holder heir, String remark, int circuit) {}
+    public record Match(Holder before, @Nullable Holder heir, String remark, int circuit, boolean mistreats) {}
 
+    private final Holders old;
+    private final Holders next;
+    private final Pairing pairing;
+    private final DisjointSets circuits;
     private final List<Match> matches = new ArrayList<>();
     private final BitSet reseeded = new BitSet();
 
     public Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan) {
         Set<String> commonPorts = Set.copyOf(Sets.intersection(portNames(before), portNames(after)));
-        Holders old = new Holders(before, oldPlan, commonPorts);
-        Holders next = new Holders(after, newPlan, commonPorts);
-        Pairing pairing = new Pairing(old.profiles, next.profiles);
-        DisjointSets circuits = new DisjointSets(old.circuits + next.circuits);
+        old = new Holders(before, oldPlan, commonPorts);
+        next = new Holders(after, newPlan, commonPorts);
+        pairing = new Pairing(old.profiles, next.profiles);
+        circuits = new DisjointSets(old.circuitLimit + next.circuitLimit);
         for (Profile profile : next.profiles) {
             Profile forebear = pairing.partner(profile);
             if (forebear != null && forebear.circuit() != NO_CIRCUIT && profile.circuit() != NO_CIRCUIT) {
-                circuits.join(forebear.circuit(), old.circuits + profile.circuit());
+                circuits.join(forebear.circuit(), old.circuitLimit + profile.circuit());
             }
         }
-        for (Profile profile : next.profiles) {
-            if (profile.circuit() != NO_CIRCUIT
-                    && pairing.partner(profile) == null
-                    && profile.holder().slots().stream().anyMatch(Slot::prefilled)) {
-                reseeded.set(circuits.find(old.circuits + profile.circuit()));
-            }
-        }
+        findReseeded();
         Map<Long, String> ports = commonPorts.stream().collect(Collectors.toMap(Hashes::of, name -> name, (a, _) -> a));
         for (Profile profile : old.profiles) {
             Profile heir = pairing.partner(profile);
@@ -72,18 +78,74 @@ public final class Succession {
                     profile.holder(),
                     heir == null ? null : heir.holder(),
                     heir == null ? pairing.whyAlone(profile) : heir.takes().describe(ports),
-                    profile.circuit() == NO_CIRCUIT ? NO_CIRCUIT : circuits.find(profile.circuit())));
+                    profile.circuit() == NO_CIRCUIT ? NO_CIRCUIT : circuits.find(profile.circuit()),
+                    heir != null && !profile.treatment().goesOnIn(heir.treatment())));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
+    }
+
+    /** The buffers and cells that can hold only what they have inherited, since nothing in the connector feeds them. */
+    public static List<String> unfed(Connector connector, Plan plan) {
+        return slotNames(new Holders(connector, plan, Set.of()).unfed());
     }
 
     public List<Match> matches() {
         return matches;
     }
 
-    /** Whether the circuit gains a buffer that starts with a token, which would be one too many beside the old ones. */
+    /** Whether the circuit starts with other tokens than before, so that keeping the old ones would be wrong. */
     public boolean isReseeded(int circuit) {
         return reseeded.get(circuit);
+    }
+
+    /** Whether the new connector may have something in the place of a holder that has no heir. */
+    public static boolean isContested(Match match) {
+        return match.heir() == null && !match.remark().equals(Pairing.GONE);
+    }
+
+    /** The old holders whose items have met the tokens of these circuits, or will. */
+    public List<Holder> steeredBy(Set<Integer> chosen) {
+        return old.steeredBy(circuit -> chosen.contains(circuits.find(circuit))).stream()
+                .map(Profile::holder)
+                .toList();
+    }
+
+    /** The new buffers and cells that no put can reach, but the contents of the chosen old holders can. */
+    public List<String> stranded(Predicate<Holder> chosen) {
+        List<Profile> heirs = old.profiles.stream()
+                .filter(profile -> chosen.test(profile.holder()))
+                .map(pairing::partner)
+                .filter(Objects::nonNull)
+                .toList();
+        return slotNames(next.downstreamOf(heirs).stream()
+                .filter(profile -> profile.circuit() != NO_CIRCUIT)
+                .toList());
+    }
+
+    private void findReseeded() {
+        Map<Integer, Long> gains = new HashMap<>();
+        for (Profile profile : old.profiles) {
+            Profile heir = pairing.partner(profile);
+            if (profile.circuit() != NO_CIRCUIT) {
+                long gain = (heir == null ? 0 : heir.tokens()) - profile.tokens();
+                gains.merge(circuits.find(profile.circuit()), gain, Long::sum);
+            }
+        }
+        gains.forEach((circuit, gain) -> reseeded.set(circuit, gain != 0));
+        for (Profile profile : next.profiles) {
+            if (profile.circuit() != NO_CIRCUIT
+                    && pairing.partner(profile) == null
+                    && profile.holder().initial() > 0) {
+                reseeded.set(circuits.find(old.circuitLimit + profile.circuit()));
+            }
+        }
+    }
+
+    private static List<String> slotNames(List<Profile> profiles) {
+        return profiles.stream()
+                .flatMap(profile -> profile.holder().slots().stream())
+                .map(Slot::name)
+                .toList();
     }
 
     /** Each fragment has a buffer of its own for these, and all lead to one port. So any will do, even overfull. */
@@ -94,12 +156,13 @@ public final class Succession {
             Holder holder = old.get(index);
             matches.add(
                     next.isEmpty()
-                            ? new Match(holder, null, Pairing.GONE, NO_CIRCUIT)
+                            ? new Match(holder, null, Pairing.GONE, NO_CIRCUIT, false)
                             : new Match(
                                     holder,
                                     byName.getOrDefault(holder.name(), next.get(index % next.size())),
                                     "for " + Connector.DEAD_LETTER,
-                                    NO_CIRCUIT));
+                                    NO_CIRCUIT,
+                                    false));
         }
     }
 

@@ -9,35 +9,34 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * Tells apart vertices that items pass alike, such as the places of a ring, by what is around them in any direction. A
  * vertex is first known by its shortest ways to ports, and then by what its neighbours are known by. Nothing is seen
- * through a port's node, so a change on its other side makes no difference.
+ * through a port's node, so a change on its other side makes no difference. A second set of views leaves out the ways to
+ * ports, and so outlasts an edit on them.
  */
 final class Surroundings {
     /** Each reaches about twice as far as the next. */
-    static final int VIEWS = 4;
+    private static final int RADII = 4;
+
+    static final int VIEWS = 2 * RADII;
 
     private static final int FAR = Integer.MAX_VALUE;
 
     private final FlowGraph graph;
     private final List<long[]> views = new ArrayList<>();
 
-    Surroundings(FlowGraph graph, List<Integer> ports) {
+    Surroundings(FlowGraph graph, List<Integer> ports, IntToLongFunction labels) {
         this.graph = graph;
+        long[] own = new long[graph.size()];
+        Arrays.setAll(own, labels);
         BitSet fixed = new BitSet();
-        long[] colours = byNearestPorts(ports, fixed);
-        for (int radius = 1; views.size() < VIEWS; radius++) {
-            long[] wider = colours.clone();
-            for (int vertex = fixed.nextClearBit(0); vertex < graph.size(); vertex = fixed.nextClearBit(vertex + 1)) {
-                wider[vertex] = Hashes.of(colours[vertex], neighbours(vertex, colours, _ -> true));
-            }
-            colours = wider;
-            if (Integer.bitCount(radius + 1) == 1) {
-                views.addFirst(colours);
-            }
-        }
+        long[] placed = byNearestPorts(ports, own.clone(), fixed);
+        addViews(placed, fixed);
+        fixed.stream().forEach(vertex -> own[vertex] = placed[vertex]);
+        addViews(own, fixed);
     }
 
     /** The widest view first. */
@@ -45,10 +44,23 @@ final class Surroundings {
         return views.stream().map(colours -> colours[vertex]).toList();
     }
 
+    private void addViews(long[] first, BitSet fixed) {
+        int start = views.size();
+        long[] colours = first;
+        for (int radius = 1; views.size() < start + RADII; radius++) {
+            long[] wider = colours.clone();
+            for (int vertex = fixed.nextClearBit(0); vertex < graph.size(); vertex = fixed.nextClearBit(vertex + 1)) {
+                wider[vertex] = Hashes.of(colours[vertex], neighbours(vertex, colours, _ -> true));
+            }
+            colours = wider;
+            if (Integer.bitCount(radius + 1) == 1) {
+                views.add(start, colours);
+            }
+        }
+    }
+
     /** Also marks the ports and their nodes as fixed. */
-    private long[] byNearestPorts(List<Integer> ports, BitSet fixed) {
-        long[] colours = new long[graph.size()];
-        Arrays.setAll(colours, graph::label);
+    private long[] byNearestPorts(List<Integer> ports, long[] colours, BitSet fixed) {
         int[] distances = new int[graph.size()];
         Arrays.fill(distances, FAR);
         ports.forEach(port -> distances[port] = 0);

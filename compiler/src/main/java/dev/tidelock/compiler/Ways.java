@@ -3,6 +3,7 @@ package dev.tidelock.compiler;
 import dev.tidelock.compiler.FlowGraph.Direction;
 import dev.tidelock.compiler.FlowGraph.Edge;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -44,6 +45,53 @@ final class Ways {
             }
         }
         return sets;
+    }
+
+    /**
+     * The routes from each vertex to the {@code ends} beyond it, known by the labels on them, its own included. In a loop
+     * they are the shortest, and have all the loop's labels besides.
+     */
+    PortSet[] routes(Direction direction, IntFunction<PortSet> ends, IntToLongFunction labels) {
+        PortSet[] routes = new PortSet[graph.size()];
+        Arrays.fill(routes, PortSet.NONE);
+        for (int[] members : farthestFirst(direction)) {
+            List<Integer> doors = new ArrayList<>();
+            for (int vertex : members) {
+                List<PortSet> found = new ArrayList<>(List.of(ends.apply(vertex)));
+                graph.edges(vertex, direction).stream()
+                        .filter(edge -> leaves(vertex, edge))
+                        .forEach(edge -> found.add(routes[edge.to()].through(edge.role())));
+                found.removeIf(PortSet::isEmpty);
+                routes[vertex] = PortSet.union(found).through(labels.applyAsLong(vertex));
+                if (!found.isEmpty()) {
+                    doors.add(vertex);
+                }
+            }
+            if (members.length > 1) {
+                goRound(members, doors, direction, routes, labels);
+            }
+        }
+        return routes;
+    }
+
+    private void goRound(
+            int[] loop, List<Integer> doors, Direction direction, PortSet[] routes, IntToLongFunction labels) {
+        graph.spread(
+                doors,
+                direction.opposite(),
+                vertex -> componentOf[vertex] == componentOf[loop[0]],
+                (vertex, nearer) -> {
+                    if (!nearer.isEmpty()) {
+                        routes[vertex] = PortSet.union(nearer.stream()
+                                        .map(other -> routes[other])
+                                        .toList())
+                                .through(labels.applyAsLong(vertex));
+                    }
+                });
+        long all = Arrays.stream(loop).mapToLong(labels).sum();
+        for (int vertex : loop) {
+            routes[vertex] = routes[vertex].through(all);
+        }
     }
 
     /** A digest of the labels of each vertex and all beyond it, to which plain vertices add nothing. */

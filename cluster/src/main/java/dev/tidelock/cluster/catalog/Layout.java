@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param id the deployment's number: the version of the catalog that recorded it
  * @param digest of the connector and its placement rules
  * @param ports by name, in the connector's order
+ * @param stranded the buffers and cells that no put can reach, but acknowledged items that a change has kept can; null
+ *     if a release before 0.3 deployed it
  * @param keptAt the server to which an operator has moved the connector; the balancer leaves it there
  */
 public record Layout(
@@ -25,6 +27,7 @@ public record Layout(
         Map<String, PortPlace> ports,
         List<FragmentPlace> fragments,
         List<BufferPlace> buffers,
+        @Nullable List<String> stranded,
         @Nullable String keptAt) {
 
     /** As {@code check} counts. */
@@ -82,7 +85,7 @@ public record Layout(
     /**
      * A buffer, and the fragments that have its ends.
      *
-     * @param tokensOnly no put's item can reach it: it holds only what the connector makes itself
+     * @param tokensOnly no put's item can reach it: unless it is stranded, it holds only what the connector makes
      */
     public record BufferPlace(String name, int capacity, Place writer, Place reader, boolean tokensOnly) {}
 
@@ -95,7 +98,11 @@ public record Layout(
     }
 
     public Layout withKeptAt(@Nullable String server) {
-        return new Layout(id, digest, size, parts, ports, fragments, buffers, server);
+        return new Layout(id, digest, size, parts, ports, fragments, buffers, stranded, server);
+    }
+
+    public Layout withStranded(List<String> holders) {
+        return new Layout(id, digest, size, parts, ports, fragments, buffers, holders, keptAt);
     }
 
     /** Gives each part the ties that are listed under its origin. */
@@ -104,7 +111,7 @@ public record Layout(
                 .map(part -> new PartPlace(
                         part.shard(), part.load(), part.neighbours(), ties.get(part.origin()), part.travels()))
                 .toList();
-        return new Layout(id, digest, size, tied, ports, fragments, buffers, keptAt);
+        return new Layout(id, digest, size, tied, ports, fragments, buffers, stranded, keptAt);
     }
 
     /** This layout after the part on shard {@code from} has moved. */
@@ -139,6 +146,7 @@ public record Layout(
                                 place.apply(buffer.reader()),
                                 buffer.tokensOnly()))
                         .toList(),
+                stranded,
                 keptAt);
     }
 
@@ -147,6 +155,6 @@ public record Layout(
         List<PartPlace> idle = parts.stream()
                 .map(part -> new PartPlace(part.shard(), 0, List.of(), null, null))
                 .toList();
-        return new Layout(id, digest, size, idle, Map.of(), List.of(), List.of(), null);
+        return new Layout(id, digest, size, idle, Map.of(), List.of(), List.of(), List.of(), null);
     }
 }

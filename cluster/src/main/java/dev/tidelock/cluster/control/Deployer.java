@@ -116,7 +116,11 @@ final class Deployer {
             Deployment running = writer.committed().requireDeployed(name);
             List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
             if (!request.force()) {
-                Rollout.requireDelivered(name, stocks, running.layout());
+                Rollout.requireDelivered(
+                        name,
+                        stocks,
+                        running.layout(),
+                        writer.definition(running.layout().id()));
             }
             writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
             long dropped = rollouts.finish(name);

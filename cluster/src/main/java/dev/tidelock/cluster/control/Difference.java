@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * Says, for people, how one connector differs from another: a line for each thing that goes (-) or comes (+), for
- * items that are kept (=), and for those over which the change would be refused (!).
+ * items that are kept (=), for tokens that start afresh (~), and for items over which the change would be refused (!).
  */
 final class Difference {
     private static final int LINES_OF_A_KIND = 20;
@@ -37,6 +37,7 @@ final class Difference {
     static List<String> ofItems(Inheritance inheritance) {
         List<String> lines = new ArrayList<>();
         list(lines, "= ", inheritance.destinations());
+        list(lines, "~ ", inheritance.restarts());
         list(lines, "! ", inheritance.losses());
         return lines;
     }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.cluster.catalog.Definition;
@@ -12,7 +13,6 @@ import dev.tidelock.compiler.Succession.Holder;
 import dev.tidelock.compiler.Succession.Match;
 import dev.tidelock.compiler.Succession.Slot;
 import dev.tidelock.engine.Move;
-import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
@@ -27,7 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class Inheritance {
     /** The outcomes of a port that is gone are kept in one record, and share no values with other ports. */
     private static final long MAX_BYTES_OF_GONE_PORTS = 64L << 20;
-
-    /** Any shard is trusted to have room for so much. */
-    private static final long BYTES_WITHOUT_ASKING = 16L << 20;
 
     /** A stock, and the shard that has it. */
     record Found(int shard, Stock stock) {}
@@ -59,16 +56,20 @@ final class Inheritance {
 
     private final List<String> losses = new ArrayList<>();
     private final List<String> destinations = new ArrayList<>();
+    private final List<String> restarts = new ArrayList<>();
+    private final List<String> stranded = new ArrayList<>();
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
         stocks.forEach(found -> unassigned.put(name(found.stock()), found));
         after.plan().parts().forEach(this::addTargets);
         if (before != null) {
-            bequeath(new Succession(before.connector(), before.plan(), after.connector(), after.plan()));
+            bequeath(
+                    new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
+                    stranded(layout, before));
         }
         List<Found> left = List.copyOf(unassigned.values());
-        undelivered(left, layout)
+        undelivered(left, layout, null)
                 .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost"));
         bequeathPorts(
                 left.stream().filter(found -> found.stock().kind().port()).toList(),
@@ -93,23 +94,18 @@ final class Inheritance {
         return losses;
     }
 
-    /** In words, each new shard whose servers would run out of memory. */
-    List<String> shortages(IntFunction<Space> spaces) {
-        List<String> shortages = new ArrayList<>();
-        bytes.rowMap().forEach((shard, sources) -> {
-            if (sources.values().stream().mapToLong(Long::longValue).sum() > BYTES_WITHOUT_ASKING) {
-                long needed = sources.entrySet().stream()
-                        .mapToLong(source -> Math.min(
-                                source.getValue(), spaces.apply(source.getKey()).usedBytes()))
-                        .sum();
-                long room = spaces.apply(shard).roomBytes();
-                if (needed > room) {
-                    shortages.add((needed >> 20) + " MiB would go to shard " + shard + ", which has room for "
-                            + (room >> 20) + " MiB");
-                }
-            }
-        });
-        return shortages;
+    /**
+     * The bytes that each new shard gets.
+     *
+     * @param usedBytes what the old deployment takes on a shard, with shared values counted once
+     */
+    Map<Integer, Long> needs(IntToLongFunction usedBytes) {
+        Map<Integer, Long> used = Maps.toMap(bytes.columnKeySet(), usedBytes::applyAsLong);
+        Map<Integer, Long> needs = new TreeMap<>();
+        bytes.rowMap()
+                .forEach((shard, sources) -> sources.forEach((source, sent) ->
+                        needs.merge(shard, Math.min(sent, requireNonNull(used.get(source))), Long::sum)));
+        return needs;
     }
 
     /** In words, where the items in buffers and cells go. */
@@ -117,10 +113,21 @@ final class Inheritance {
         return destinations;
     }
 
+    /** In words, what goes back to the tokens with which the new connector starts. */
+    List<String> restarts() {
+        return restarts;
+    }
+
+    /** For {@link Layout#stranded} of the new deployment. */
+    List<String> stranded() {
+        return stranded;
+    }
+
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
-    static List<Stock> undelivered(List<Found> stocks, Layout layout) {
+    static List<Stock> undelivered(List<Found> stocks, Layout layout, @Nullable Definition definition) {
+        Set<String> stranded = stranded(layout, definition);
         Set<String> tokens = layout.buffers().stream()
-                .filter(Layout.BufferPlace::tokensOnly)
+                .filter(buffer -> buffer.tokensOnly() && !stranded.contains(buffer.name()))
                 .map(Layout.BufferPlace::name)
                 .collect(Collectors.toSet());
         return stocks.stream()
@@ -130,7 +137,20 @@ final class Inheritance {
     }
 
     static String holds(Stock stock) {
-        return label(stock.kind(), stock.name()) + " holds " + items(stock.items());
+        return holds(stock.kind(), stock.name(), stock.items());
+    }
+
+    static String holds(End.Kind kind, String name, long count) {
+        return (kind == End.Kind.CELL ? "cell " : "buffer ") + name + " holds " + items(count);
+    }
+
+    /** Where no record was kept, whatever the connector cannot have made itself has come from a port that is gone. */
+    private static Set<String> stranded(Layout layout, @Nullable Definition definition) {
+        List<String> recorded = layout.stranded();
+        if (recorded != null) {
+            return Set.copyOf(recorded);
+        }
+        return definition == null ? Set.of() : Set.copyOf(Succession.unfed(definition.connector(), definition.plan()));
     }
 
     private void addTargets(Part part) {
@@ -143,42 +163,17 @@ final class Inheritance {
         }
     }
 
-    private void bequeath(Succession succession) {
-        // A ring must not end up with a token too few or too many, so then all its buffers start afresh.
-        Set<Integer> broken = succession.matches().stream()
-                .filter(match -> match.circuit() != Succession.NO_CIRCUIT)
-                .filter(match -> succession.isReseeded(match.circuit()) || !fits(match))
-                .map(Match::circuit)
-                .collect(Collectors.toSet());
+    private void bequeath(Succession succession, Set<String> strandedBefore) {
+        Fates fates = new Fates(succession, this::count, strandedBefore);
+        losses.addAll(fates.losses);
+        destinations.addAll(fates.destinations);
+        restarts.addAll(fates.restarts);
+        stranded.addAll(fates.stranded);
+        fates.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
         for (Match match : succession.matches()) {
-            Holder heir = match.heir();
-            if (match.circuit() == Succession.NO_CIRCUIT) {
-                explain(match);
-            }
-            if (heir != null && fits(match) && !broken.contains(match.circuit())) {
-                hand(found(match.before()), heir);
-            }
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
         slices.forEach(this::fill);
-    }
-
-    private void explain(Match match) {
-        Holder heir = match.heir();
-        long count = count(match.before());
-        if (count == 0) {
-            return;
-        }
-        String holds = label(match.before().kind(), match.before().name()) + " holds " + items(count);
-        if (heir == null) {
-            losses.add(holds + ", and " + match.remark());
-        } else if (!fits(match)) {
-            losses.add(holds + ", more than its new capacity");
-        } else {
-            boolean stays = heir.name().equals(match.before().name());
-            String verb = (stays ? "stay" : "move") + (count == 1 ? "s" : "");
-            destinations.add(holds + ", which " + verb + (stays ? "" : " to " + heir.name()) + ", " + match.remark());
-        }
     }
 
     /** Packs the items towards the reader, as the buffers' own moves would. */
@@ -206,7 +201,7 @@ final class Inheritance {
                 }
             }
             // Moving nothing into it takes out the item that it would start with.
-            if (filling.isEmpty() && slot.prefilled() && !sources.isEmpty()) {
+            if (filling.isEmpty() && slot.initial() > 0 && !sources.isEmpty()) {
                 filling.add(new Slice(sources.getFirst(), 0, 0));
             }
         }
@@ -265,10 +260,6 @@ final class Inheritance {
         return requireNonNull(targets.get(new Layouts.EndName(kind, name)), name);
     }
 
-    private boolean fits(Match match) {
-        return count(match.before()) <= (match.heir() == null ? 0 : match.heir().capacity());
-    }
-
     private long count(Holder holder) {
         return found(holder).stream().mapToLong(found -> found.stock().items()).sum();
     }
@@ -284,11 +275,7 @@ final class Inheritance {
         return new Layouts.EndName(stock.kind(), stock.name());
     }
 
-    private static String label(End.Kind kind, String name) {
-        return (kind == End.Kind.CELL ? "cell " : "buffer ") + name;
-    }
-
-    private static String items(long count) {
+    static String items(long count) {
         return count + (count == 1 ? " item" : " items");
     }
 }

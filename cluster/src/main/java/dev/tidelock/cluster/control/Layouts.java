@@ -58,6 +58,7 @@ final class Layouts {
                 ports(connector, ends),
                 fragments(connector, plan),
                 buffers(plan, ends),
+                List.of(),
                 null);
     }
 

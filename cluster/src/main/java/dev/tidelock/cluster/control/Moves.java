@@ -19,6 +19,7 @@ import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.engine.Space;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -190,12 +191,17 @@ final class Moves {
         int from = trip.part().shard();
         int to = trip.to().id();
         requireRoom(deployment, from, to);
-        writer.update(edit -> edit.put(new Deployment(
-                name,
-                Deployment.Stage.MOVING,
-                edit.base().requireDeployed(name).layout(),
-                null,
-                new Deployment.Move(from, to))));
+        try {
+            writer.update(edit -> edit.put(new Deployment(
+                    name,
+                    Deployment.Stage.MOVING,
+                    edit.base().requireDeployed(name).layout(),
+                    null,
+                    new Deployment.Move(from, to))));
+        } catch (RuntimeException e) {
+            rollouts.room.release(name);
+            throw e;
+        }
         rollouts.finish(name);
         LOG.info("Moved {} from shard {} to {}", name, from, to);
     }
@@ -206,18 +212,17 @@ final class Moves {
         List<Integer> shards = Stream.concat(Stream.of(from, to), deployment.layout().shards().stream())
                 .distinct()
                 .toList();
-        List<Space> spaces;
+        List<String> shortages;
         try {
-            spaces = calls.all(
+            List<Space> spaces = calls.all(
                     shards, shard -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, id), LOOK_PATIENCE));
+            shortages = rollouts.room.reserve(
+                    deployment.name(), id, Map.of(to, spaces.getFirst().usedBytes()));
         } catch (ClusterException e) {
             throw Waiting.stopping() ? e : Rollout.cannotMove(deployment.name(), e);
         }
-        long needed = spaces.get(0).usedBytes();
-        long room = spaces.get(1).roomBytes();
-        if (needed > room) {
-            throw refuse(deployment.name() + " holds " + (needed >> 20) + " MiB, and shard " + to + " has room for "
-                    + (room >> 20) + " MiB; take some items first");
+        if (!shortages.isEmpty()) {
+            throw refuse(deployment.name() + " holds too much: " + shortages.getFirst() + "; take some items first");
         }
     }
 

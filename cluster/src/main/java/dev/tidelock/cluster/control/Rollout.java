@@ -14,10 +14,8 @@ import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
-import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,12 +44,14 @@ final class Rollout {
     private final CatalogWriter writer;
     private final Calls calls;
     private final LeaderCalls leaders;
+    private final Room room;
     private long stamp;
     private long dropped;
     private @Nullable ClusterException refusal;
     private volatile String hindrance = "its shards have not answered yet";
 
-    Rollout(String name, CatalogWriter writer, Calls calls, LeaderCalls leaders) {
+    Rollout(String name, CatalogWriter writer, Calls calls, LeaderCalls leaders, Room room) {
+        this.room = room;
         this.name = name;
         this.writer = writer;
         this.calls = calls;
@@ -69,6 +69,7 @@ final class Rollout {
             var deployments = writer.committed().deployments();
             Deployment deployment = Objects.requireNonNull(deployments.get(name));
             if (deployment.stage().settled()) {
+                room.release(name);
                 if (refusal != null) {
                     throw refusal;
                 }
@@ -156,6 +157,11 @@ final class Rollout {
 
     private Deployment freezeOrRefuse(Deployment deployment) {
         try {
+            Layout next = deployment.other();
+            if (next != null) {
+                // Once it is being replaced, the connector would stand still for as long as a new shard has no leader.
+                calls.all(next.shards(), shard -> room.space(shard, next.id()));
+            }
             return decide(deployment, freeze(deployment.layout()));
         } catch (ClusterException e) {
             if (Waiting.stopping()) {
@@ -175,12 +181,12 @@ final class Rollout {
             requireSafe(inheritance);
             requireRoom(inheritance, layout);
             rehearse(after);
-            return new Deployment(name, Stage.REPLACING, next, layout);
+            return new Deployment(name, Stage.REPLACING, next.withStranded(inheritance.stranded()), layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
-            requireDelivered(name, stocks, layout);
+            requireDelivered(name, stocks, layout, writer.definition(layout.id()));
         }
-        dropped = Inheritance.undelivered(stocks, layout).stream()
+        dropped = Inheritance.undelivered(stocks, layout, writer.definition(layout.id())).stream()
                 .mapToLong(Stock::items)
                 .sum();
         return deployment.at(dropped > 0 ? Stage.DISCARDING : Stage.CLEARING);
@@ -231,6 +237,7 @@ final class Rollout {
             requireSafe(inheritance);
             // A replacement was rehearsed while the connector before it could still be thawed.
             if (!replacing) {
+                requireRoom(inheritance, source);
                 rehearse(after);
             }
         } catch (ClusterException e) {
@@ -266,10 +273,9 @@ final class Rollout {
     }
 
     private void requireRoom(Inheritance inheritance, Layout before) {
-        Map<Integer, Space> spaces = new HashMap<>();
-        List<String> shortages = inheritance.shortages(shard -> spaces.computeIfAbsent(
-                shard,
-                _ -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, before.id()), ORDER_PATIENCE)));
+        Map<Integer, Long> needs =
+                inheritance.needs(shard -> room.space(shard, before.id()).usedBytes());
+        List<String> shortages = room.reserve(name, before.id(), needs);
         if (!shortages.isEmpty()) {
             throw refuse(
                     "the change to " + name + " would exhaust a server's memory",
@@ -298,8 +304,8 @@ final class Rollout {
         return new Orders.Target(shard, name, layout.id(), stamp);
     }
 
-    static void requireDelivered(String name, List<Found> stocks, Layout layout) {
-        List<String> full = Inheritance.undelivered(stocks, layout).stream()
+    static void requireDelivered(String name, List<Found> stocks, Layout layout, @Nullable Definition definition) {
+        List<String> full = Inheritance.undelivered(stocks, layout, definition).stream()
                 .map(Inheritance::holds)
                 .toList();
         if (!full.isEmpty()) {

@@ -5,7 +5,9 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Queries;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +19,11 @@ import java.util.concurrent.Executor;
 final class Rollouts {
     private static final Duration PATIENCE = Duration.ofSeconds(25);
     private static final Duration LOOK_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration SPACE_PATIENCE = Duration.ofSeconds(10);
 
     private record Running(Rollout rollout, CompletableFuture<Long> result) {}
+
+    final Room room;
 
     private final CatalogWriter writer;
     private final Calls calls;
@@ -31,6 +36,9 @@ final class Rollouts {
         this.calls = calls;
         this.leaders = leaders;
         this.threads = threads;
+        this.room = new Room(
+                () -> writer.committed().deployments().stream(),
+                (shard, id) -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, id), SPACE_PATIENCE));
     }
 
     /** Makes sure that a connector which is not settled is being worked on. */
@@ -39,7 +47,7 @@ final class Rollouts {
         boolean busy = running != null && !running.result().isDone();
         Deployment deployment = writer.committed().deployments().get(name);
         if (!busy && deployment != null && !deployment.stage().settled()) {
-            Rollout rollout = new Rollout(name, writer, calls, leaders);
+            Rollout rollout = new Rollout(name, writer, calls, leaders, room);
             latest.put(name, new Running(rollout, CompletableFuture.supplyAsync(rollout::run, threads)));
         }
     }

@@ -231,7 +231,15 @@ final class World {
         put(
                 name,
                 new Layout(
-                        catalog.version(), "", new Layout.Size(1, 1, 1), parts, Map.of(), List.of(), List.of(), null));
+                        catalog.version(),
+                        "",
+                        new Layout.Size(1, 1, 1),
+                        parts,
+                        Map.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null));
         parts.forEach(
                 part -> roles.put(List.of(name, part.origin()), kind.parts().get(shards.indexOf(part.shard()))));
     }

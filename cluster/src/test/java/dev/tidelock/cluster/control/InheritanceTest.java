@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
-import dev.tidelock.engine.Space;
 import dev.tidelock.model.PlacementRule;
 import java.time.Duration;
 import java.util.Collections;
@@ -68,11 +67,36 @@ class InheritanceTest {
     }
 
     @Test
-    void aBufferKeepsItsItemsWhenTheChannelsAroundItAreEdited() {
-        String edited = feeds("a", "b").replace("value.to", "value.for").replace("value.body", "value");
+    void aBufferKeepsItsItemsWhenTheChannelsOnOneSideAreEdited() {
+        String before = feeds("a", "b");
 
-        assertThat(Bequest.of(feeds("a", "b"), edited, FIRST, SECOND).places())
-                .containsOnly(entry(FIRST, FIRST), entry(SECOND, SECOND));
+        for (String edited : List.of(before.replace("value.to", "value.for"), before.replace("value.body", "value"))) {
+            assertThat(Bequest.of(before, edited, FIRST, SECOND).places())
+                    .containsOnly(entry(FIRST, FIRST), entry(SECOND, SECOND));
+        }
+        String both = before.replace("value.to", "value.for").replace("value.body", "value");
+        assertRefused(Bequest.of(before, both, FIRST), "both change");
+    }
+
+    @Test
+    void anExpressionDoesNotCrossABufferThatHoldsItems() {
+        String behind = "fifo1(a, x) filter<\"value > 0\">(x, b)";
+        String before = "filter<\"value > 0\">(a, x) fifo1(x, b)";
+
+        for (String around :
+                List.of("main(a, b) { %s }", "main(in, out) { sync(in, a) %s xrouter(b, out, back) fifo1(back, a) }")) {
+            assertRefused(Bequest.of(around.formatted(behind), around.formatted(before), "a->x"), "both change");
+            assertRefused(Bequest.of(around.formatted(before), around.formatted(behind), "x->b"), "both change");
+        }
+    }
+
+    @Test
+    void norDoesOneThatChoosesARoutersOutput() {
+        String choice = "xrouter(%1$s, %2$s, r) filter<\"value > 0\">(%1$s, yes) syncdrain(yes, %2$s) sync(r, rest)";
+        String late = "main(in, out, rest) { sync(in, a) fifo1(a, b) sync(c, out) " + choice.formatted("b", "c") + " }";
+        String early = "main(in, out, rest) { fifo1(a, b) sync(b, out) " + choice.formatted("in", "a") + " }";
+
+        assertThat(Bequest.of(late, early, "a->b").inheritance.losses()).hasSize(1);
     }
 
     @Test
@@ -170,14 +194,10 @@ class InheritanceTest {
         Inheritance gathering =
                 new Bequest(spread, name -> Collections.nCopies(50, name), Bequest.define(row)).inheritance;
 
-        assertThat(gathering.shortages(_ -> new Space(50 << 20, 100 << 20))).isEmpty();
-        assertThat(gathering.shortages(_ -> new Space(50 << 20, 99 << 20)))
-                .singleElement()
-                .asString()
-                .contains("100 MiB would go");
-        assertThat(gathering.shortages(_ -> new Space(1 << 20, 2 << 20)))
+        assertThat(gathering.needs(_ -> 50 << 20).values()).containsExactly(100L << 20);
+        assertThat(gathering.needs(_ -> 1 << 20).values())
                 .as("if the items are one value")
-                .isEmpty();
+                .containsExactly(2L << 20);
     }
 
     @Test
