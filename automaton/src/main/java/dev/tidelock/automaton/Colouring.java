@@ -57,6 +57,8 @@ final class Colouring {
     final int[] origin;
     /** Whether the item that a source gave has been looked at, so that another client's item might fare better. */
     final boolean[] inspected;
+    /** For the cells of the rules that fire: whether the rule uses the content up, so that nothing is made from it later. */
+    final boolean[] consumed;
     /** The content after the step, for the cells of the rules that fire. */
     final @Nullable Value[] nextCell;
 
@@ -85,6 +87,7 @@ final class Colouring {
         mode = new int[circuit.atoms];
         atomCause = new int[circuit.atoms];
         inspected = new boolean[circuit.terminals];
+        consumed = new boolean[circuit.ends];
         nextCell = new Value[circuit.ends];
         writer = new int[circuit.nodes];
         nodeCause = new int[circuit.nodes];

@@ -32,7 +32,11 @@ final class Effects {
             }
             if (atom < circuit.terminals) {
                 step.use(atom, candidate.mode[atom], candidate.value(circuit.firstNode(atom)));
-                visible = true;
+                if (circuit.end(atom).lossy() && flow.view.drops(atom)) {
+                    candidate.reads.add(atom);
+                } else {
+                    visible = true;
+                }
             } else if (circuit.kind[atom] == Kind.RULES) {
                 for (int cell : circuit.rules(atom).rows[candidate.mode[atom]].cells) {
                     step.use(cell, 0, candidate.nextCell[cell]);
@@ -83,6 +87,7 @@ final class Effects {
         Value item = cell ? flow.view.cell(origin) : flow.view.item(origin, choice);
         step.clear();
         step.use(origin, choice, cell ? null : item);
+        addPartners(flow.colouring, origin, step);
         if (circuit.end(origin).kind() == End.Kind.PUT) {
             step.refuse(failure.cause());
             return true;
@@ -94,5 +99,22 @@ final class Effects {
             }
         }
         return false;
+    }
+
+    /** A lossy sink is none, since it accepts whatever its state. */
+    private void addPartners(Colouring candidate, int origin, Step step) {
+        for (int change = 0; change < candidate.changes(); change++) {
+            int atom = candidate.drawnIn(change);
+            if (atom == Circuit.NONE || atom == origin) {
+                continue;
+            }
+            if (atom < circuit.terminals && !circuit.end(atom).lossy()) {
+                step.addPartner(atom, candidate.mode[atom]);
+            } else if (circuit.kind[atom] == Kind.RULES) {
+                IntStream.of(circuit.rules(atom).rows[candidate.mode[atom]].cells)
+                        .filter(cell -> cell != origin)
+                        .forEach(cell -> step.addPartner(cell, 0));
+            }
+        }
     }
 }

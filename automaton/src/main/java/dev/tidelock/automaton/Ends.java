@@ -8,6 +8,9 @@ public interface Ends {
     /** Whether a step may use the end now: a source has an item, a sink has room or drops, a cell is not held. */
     boolean ready(int end);
 
+    /** Whether a lossy sink has no room, as far as is known. Its automaton is woken when it gets some. */
+    boolean drops(int end);
+
     /**
      * Whether the end's state may serve as a reason to lose an item or pass over a priority. An uncertain end must be
      * assumed able to give, take or contain anything when asking whether a better step exists.

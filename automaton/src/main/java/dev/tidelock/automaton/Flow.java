@@ -254,8 +254,9 @@ final class Flow {
         return atom == forcedLossy || (base != null && base.mode[atom] == PASS);
     }
 
+    /** A transformer drops nothing, so the rest of a step in which an expression has failed includes its output. */
     private void passOrPostpone(int atom, int cause) {
-        if (mustPass(atom)) {
+        if (mustPass(atom) || (colouring.failure != null && circuit.kind[atom] == Kind.TRANSFORMER)) {
             fire(atom, PASS, cause);
         } else {
             colouring.postpone(atom, cause, true);

@@ -148,7 +148,8 @@ final class Judge {
                 return loser;
             }
         }
-        keepReasons();
+        // These rivals repeat the candidate's own items, and read no other client's at those sources.
+        keepReasons(end -> candidate.mode[end] == Colouring.IDLE);
         return Circuit.NONE;
     }
 
@@ -169,14 +170,14 @@ final class Judge {
         if (rivals.solve() || rivals.gaveUp()) {
             return true;
         }
-        keepReasons();
+        keepReasons(_ -> true);
         return false;
     }
 
-    private void keepReasons() {
+    private void keepReasons(IntPredicate counts) {
         IntSet reads = rivals.colouring.reads;
         for (int i = 0; i < reads.size(); i++) {
-            if (view.known(reads.get(i))) {
+            if (view.known(reads.get(i)) && counts.test(reads.get(i))) {
                 reasons.add(reads.get(i));
             }
         }

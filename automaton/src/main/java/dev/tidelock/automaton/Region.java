@@ -187,6 +187,11 @@ final class Region implements View {
         }
 
         @Override
+        public boolean drops(int end) {
+            return false;
+        }
+
+        @Override
         public boolean certain(int end) {
             return true;
         }

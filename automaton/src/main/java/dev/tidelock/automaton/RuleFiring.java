@@ -52,7 +52,11 @@ final class RuleFiring {
                 return;
             }
             colouring.inspected[cell] = false;
+            colouring.consumed[cell] = false;
             colouring.nextCell[cell] = flow.view.cell(cell);
+        }
+        for (int cell : row.consumed) {
+            colouring.consumed[cell] = true;
         }
         if (!mayHold(row.earlyGuards)) {
             fail();
@@ -265,16 +269,24 @@ final class RuleFiring {
     }
 
     /**
-     * Of several arguments nobody can say which made an expression fail. An item goes before a cell, and the older item
-     * before the younger, so that a bad item cannot stay while the good ones that meet it are set aside.
+     * Of several arguments nobody can say which made an expression fail. An item goes before a cell, a cell that the step
+     * would use up before one that it would keep, and the older before the younger, so that a bad item cannot stay while
+     * the good ones that meet it are set aside.
      */
     private int likelierAtFault(int left, int right) {
         if (left == Circuit.NONE || right == Circuit.NONE) {
             return Math.max(left, right);
         }
-        if (circuit.kind[left] == Kind.CELL || circuit.kind[right] == Kind.CELL) {
-            return circuit.kind[right] == Kind.CELL ? left : right;
+        if (permanence(left) != permanence(right)) {
+            return permanence(left) < permanence(right) ? left : right;
         }
         return ages.before(left, right) ? left : right;
+    }
+
+    private int permanence(int end) {
+        if (circuit.kind[end] != Kind.CELL) {
+            return 0;
+        }
+        return colouring.consumed[end] ? 1 : 2;
     }
 }

@@ -34,6 +34,9 @@ final class RuleTable {
         /** The ends of the cells that it reads or writes. */
         int[] cells = IntList.NONE;
 
+        /** The ends of those that it empties, or fills with something that is not made from their content. */
+        int[] consumed = IntList.NONE;
+
         private Row(Rule rule) {
             this.rule = rule;
         }
@@ -98,10 +101,15 @@ final class RuleTable {
             (read.isEmpty() ? row.earlyGuards : row.lateGuards).add(guard);
             addMatches(guard, row.matches);
         }
+        BitSet replaced = new BitSet();
         for (Rule.Assignment update : rule.updates()) {
+            BitSet read = new BitSet();
+            scan(update.term(), new BitSet(), read);
+            replaced.set(update.target(), !read.get(update.target()));
             usedCells.set(update.target());
-            scan(update.term(), new BitSet(), usedCells);
+            usedCells.or(read);
         }
+        row.consumed = replaced.stream().map(cell -> cells[cell]).toArray();
         row.originates |= row.ports.isEmpty();
         row.cells = usedCells.stream().map(cell -> cells[cell]).toArray();
         return row;

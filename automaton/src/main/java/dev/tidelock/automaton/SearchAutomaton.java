@@ -1,6 +1,7 @@
 package dev.tidelock.automaton;
 
 import dev.tidelock.automaton.Judge.Leniency;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.List;
@@ -219,8 +220,10 @@ final class SearchAutomaton implements Automaton {
         }
         markUsed(step);
         for (int i = 0; i < verdict.reasons.size(); i++) {
-            if (!changed.contains(verdict.reasons.get(i))) {
-                step.relyOn(verdict.reasons.get(i));
+            int end = verdict.reasons.get(i);
+            // A use vouches for all that can be read at any other kind of end.
+            if (!changed.contains(end) || circuit.end(end).kind() == End.Kind.PUT) {
+                step.relyOn(end);
             }
         }
     }
@@ -270,6 +273,11 @@ final class SearchAutomaton implements Automaton {
         @Override
         public boolean ready(int end) {
             return ends.ready(end);
+        }
+
+        @Override
+        public boolean drops(int end) {
+            return ends.drops(end);
         }
 
         @Override

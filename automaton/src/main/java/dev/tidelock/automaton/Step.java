@@ -13,8 +13,9 @@ public final class Step {
     private int[] choices = new int[8];
     private @Nullable Value[] values = new Value[8];
     private int uses;
-    private int[] reasons = new int[4];
-    private int reasonCount;
+    private final IntList reasons = new IntList();
+    private final IntList partners = new IntList();
+    private final IntList partnerChoices = new IntList();
     private @Nullable String refusal;
 
     /** How many ends the step uses. Each end is used at most once. */
@@ -36,13 +37,33 @@ public final class Step {
         return values[use];
     }
 
-    /** How many certain ends the step does not use but relies on, to lose an item or to pass over a priority. */
+    /**
+     * How many certain ends the step relies on, to lose an item or to pass over a priority. One that it also uses is a put
+     * port, whose other clients' items were read.
+     */
     public int reasons() {
-        return reasonCount;
+        return reasons.size();
     }
 
     public int reason(int index) {
-        return reasons[index];
+        return reasons.get(index);
+    }
+
+    /**
+     * If the step sets an item aside: how many other ends would have fired with that item. They stay as they are, but the
+     * item is at fault only if those sources have their items, those cells their contents and those sinks room.
+     */
+    public int partners() {
+        return partners.size();
+    }
+
+    public int partner(int index) {
+        return partners.get(index);
+    }
+
+    /** As {@link #choice}. */
+    public int partnerChoice(int index) {
+        return partnerChoices.get(index);
     }
 
     /** If not null, an expression failed on a put's item. That put is the only use, and is refused with this cause. */
@@ -53,7 +74,9 @@ public final class Step {
     void clear() {
         Arrays.fill(values, 0, uses, null);
         uses = 0;
-        reasonCount = 0;
+        reasons.clear();
+        partners.clear();
+        partnerChoices.clear();
         refusal = null;
     }
 
@@ -69,10 +92,12 @@ public final class Step {
     }
 
     void relyOn(int end) {
-        if (reasonCount == reasons.length) {
-            reasons = Arrays.copyOf(reasons, 2 * reasonCount);
-        }
-        reasons[reasonCount++] = end;
+        reasons.add(end);
+    }
+
+    void addPartner(int end, int choice) {
+        partners.add(end);
+        partnerChoices.add(choice);
     }
 
     void refuse(String cause) {

@@ -24,6 +24,11 @@ interface View {
 
     boolean usable(int terminal);
 
+    /** Whether a lossy sink would lose what it got. */
+    default boolean drops(int sink) {
+        return false;
+    }
+
     @Nullable
     Value item(int terminal, int choice);
 
@@ -35,6 +40,11 @@ interface View {
         @Override
         public boolean usable(int terminal) {
             return terminal < circuit.ends && ends.ready(terminal);
+        }
+
+        @Override
+        public boolean drops(int sink) {
+            return ends.drops(sink);
         }
 
         @Override

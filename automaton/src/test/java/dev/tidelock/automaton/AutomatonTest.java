@@ -187,13 +187,15 @@ class AutomatonTest {
         rig.add(LOSSY, "a", "x")
                 .add(new Primitive.Transformer("value.n + 1"), "x", "b")
                 .ports("a", "b");
-        assertThat(rig.put("a", "{}").fire()).isEqualTo("a");
+        assertThat(rig.put("a", "{}").fire()).isEqualTo("a because b");
+        assertThat(rig.step.refusal()).isNull();
+        assertThat(rig.request("b").put("a", "{}").fire()).isEqualTo("a");
         assertThat(rig.step.refusal()).contains("value.n + 1").contains("'n'");
         assertThat(rig.request(0, new Value(ByteString.copyFromUtf8("{\"n\":1}"), true))
                         .fire())
                 .isEqualTo("a");
         assertThat(rig.step.refusal()).contains("opaque");
-        assertThat(rig.request("b").put("a", "{\"n\":1}").fire()).isEqualTo("a b=2");
+        assertThat(rig.put("a", "{\"n\":1}").fire()).isEqualTo("a b=2");
         assertThat(rig.step.refusal()).isNull();
     }
 
@@ -211,6 +213,14 @@ class AutomatonTest {
         rig.ports("a", "b").addEnd(DEAD_LETTERS).request("dead");
         assertThat(rig.put("a", "7").fire()).isEqualTo("a cell=7");
         assertThat(rig.fire()).isEqualTo("cell=null dead=7");
+    }
+
+    @Test
+    void aTransformerWhoseOutputIsShutCondemnsNothing() {
+        rig.add(ROUTER, "a", "x y").add(new Primitive.Transformer("value.n"), "x", "z");
+        rig.add(new Primitive.Transformer("value"), "z", "b").ports("a", "b y");
+        assertThat(rig.put("a", "7").fire()).isEqualTo("idle");
+        assertThat(rig.request("y").fire()).isEqualTo("a y=7");
     }
 
     @Test

@@ -166,13 +166,18 @@ final class Rig implements Ends {
     }
 
     @Override
+    public boolean drops(int end) {
+        return requests.get(end).isEmpty();
+    }
+
+    @Override
     public boolean certain(int end) {
         return uncertain.isEmpty() || !uncertain.contains(end);
     }
 
     @Override
     public long since(int end) {
-        return requests.get(end).getFirst().since();
+        return requests.get(end).isEmpty() ? 0 : requests.get(end).getFirst().since();
     }
 
     @Override

@@ -103,6 +103,11 @@ final class StepBenchmark implements Ends {
     }
 
     @Override
+    public boolean drops(int end) {
+        return false;
+    }
+
+    @Override
     public boolean certain(int end) {
         return true;
     }

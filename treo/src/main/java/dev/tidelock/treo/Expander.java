@@ -97,7 +97,7 @@ final class Expander {
         if (syntax.atom() != null) {
             atoms.add(syntax.atom(), instance);
         } else {
-            group(syntax.group(), instance.scope, instance);
+            syntax.group().forEach(member -> group(member, instance.scope, instance));
         }
     }
 

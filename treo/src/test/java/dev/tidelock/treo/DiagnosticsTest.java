@@ -30,7 +30,7 @@ class DiagnosticsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
-        t(a, b) { sync(a, b); }                    @ 2:21: unexpected ';'
+        t(a, b) { sync(a, b); }                    @ 2:23: unexpected '}'
         t(a, b) { sync(a, b)                       @ 2:21: unexpected end of file
         t(a, b) { sync(_a, b) }                    @ 2:16: unexpected character '_'
         t(a, b) { filter<"value>(a, b) }           @ 2:18: this string is never closed

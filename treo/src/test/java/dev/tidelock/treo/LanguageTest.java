@@ -40,6 +40,17 @@ class LanguageTest {
                 .isEqualTo(wanted);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+        for i = 1..2 sync(a, x[i]); lossy(a, y)                  @ Sync(a>x[1]) Sync(a>x[2]) Lossy(a>y)
+        if 1 = 2 sync(a, x); lossy(a, y)                         @ Lossy(a>y)
+        if 1 = 1 sync(a, x) else sync(a, z); lossy(a, y)         @ Sync(a>x) Lossy(a>y)
+        for i = 1..2 { sync(a, x[i]); lossy(a, y[i]) }           @ Sync(a>x[1]) Lossy(a>y[1]) Sync(a>x[2]) Lossy(a>y[2])
+        """)
+    void aSemicolonEndsABodyWithoutBraces(String body, String channels) {
+        assertThat(Sources.channels("t(a) { " + body + " }")).isEqualTo(channels);
+    }
+
     @Test
     void conditionalsTakeTheFirstBranchThatHolds() {
         assertThat(Sources.channels("""

@@ -114,8 +114,8 @@ public final class Coordinator {
             if (end.isHeld() && end.lastRound != round.id.number()) {
                 round.predecessors.add(requireNonNull(undecided.get(end.lastRound)));
             }
-            round.add(hold);
         }
+        round.add(holds);
         bytesInFlight += round.bytes;
         round.steps++;
         stepsInFlight++;

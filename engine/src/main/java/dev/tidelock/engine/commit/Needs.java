@@ -53,7 +53,8 @@ final class Needs {
         int step = need.getStep();
         long stepId = need.getStepId();
         if (need.getReason()) {
-            boolean holds = end.isCertain() && end.digest() == need.getExpected();
+            // A cell's digest is of what the rounds before this one leave in it.
+            boolean holds = (end.kind() == End.Kind.CELL || end.isCertain()) && end.digest() == need.getExpected();
             return holds ? Hold.of(end, Hold.Role.REASON, step, stepId, null) : null;
         }
         if (end.kind() == End.Kind.CELL) {
@@ -66,12 +67,16 @@ final class Needs {
         if (lane == null || !lane.isFree() || lane.cursor != need.getIndex()) {
             return null;
         }
+        if (end.kind().source() && lane.item(lane.cursor).fingerprint() != need.getExpected()) {
+            return null;
+        }
+        if (need.getPartner()) {
+            return Hold.partner(end, lane, step, stepId);
+        }
         if (end.kind().sink()) {
             return Hold.use(end, lane, step, stepId, value(need), null);
         }
-        Value item = lane.item(lane.cursor);
-        String refusal = need.hasRefusal() ? need.getRefusal() : null;
-        return item.fingerprint() == need.getExpected() ? Hold.use(end, lane, step, stepId, item, refusal) : null;
+        return Hold.use(end, lane, step, stepId, lane.item(lane.cursor), need.hasRefusal() ? need.getRefusal() : null);
     }
 
     /** One object for each item, so that the log has it once however many ends get it. */

@@ -100,7 +100,13 @@ public final class Round {
         return nowNanos - startNanos > leaseNanos ? firstLeasedStep : WHOLE;
     }
 
-    void add(Hold hold) {
+    /** A step is judged on the state before it, and may both use an end and rely on it. */
+    void add(List<Hold> step) {
+        step.forEach(this::add);
+        step.forEach(hold -> hold.end().acquire(hold, Chain.of(id), id.number()));
+    }
+
+    private void add(Hold hold) {
         LiveEnd end = hold.end();
         if (mayRelyOnAbsence(hold)) {
             firstLeasedStep = Math.min(firstLeasedStep, hold.step());
@@ -121,7 +127,6 @@ public final class Round {
             }
         }
         holds.add(hold);
-        end.acquire(hold, Chain.of(id), id.number());
     }
 
     Messages.Prepare close() {
@@ -144,7 +149,8 @@ public final class Round {
     /** Whether another fragment's lossy port has a take is settled only there. */
     private static boolean mayRelyOnAbsence(Hold hold) {
         LiveEnd end = hold.end();
-        return end.kind().port() && (hold.role() == Hold.Role.REASON || (end.definition.lossy() && !end.piece.isOwn()));
+        boolean wholeEnd = hold.role() == Hold.Role.REASON && hold.lane() == null;
+        return end.kind().port() && (wholeEnd || (end.definition.lossy() && !end.piece.isOwn()));
     }
 
     private Messages.Need need(Hold hold) {
@@ -155,12 +161,16 @@ public final class Round {
                 .setEnd(end.index)
                 .setAfter(end.lastRound)
                 .setLeaseNanos(mayRelyOnAbsence(hold) ? leaseNanos : 0);
-        if (hold.role() == Hold.Role.REASON) {
-            return need.setReason(true).setExpected(end.digest()).build();
-        }
         Lane lane = hold.lane();
         if (lane != null) {
             need.setLane(lane.id).setIndex(hold.index());
+        }
+        if (hold.role() == Hold.Role.REASON) {
+            if (lane == null) {
+                return need.setReason(true).setExpected(end.digest()).build();
+            }
+            long item = end.kind().source() ? lane.item(hold.index()).fingerprint() : 0;
+            return need.setPartner(true).setExpected(item).build();
         }
         if (hold.refusal() != null) {
             need.setRefusal(hold.refusal());

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one step needs of one end.
  *
- * @param lane null for a cell, for a reason, and where the lane is chosen later or elsewhere
+ * @param lane null for a cell, for a reason that is the whole end, and where the lane is chosen later or elsewhere
  * @param index in the lane
  * @param step the place of the step in its run
  * @param value what a source gives, a sink gets or a cell becomes
@@ -25,7 +25,7 @@ public record Hold(
     public enum Role {
         /** The step uses the end, in the order of the holds. */
         USE,
-        /** The step relies on the end's state, as a reason or to drop an item at it. */
+        /** The step relies on the end's state, as a reason, to drop an item at it, or to set another end's item aside. */
         REASON,
         /** The step has reserved room at its coordinator's own sink. Whose room it is, is settled with the decision. */
         ROOM
@@ -35,6 +35,11 @@ public record Hold(
     public static Hold use(
             LiveEnd end, @Nullable Lane lane, int step, long stepId, @Nullable Value value, @Nullable String refusal) {
         return new Hold(end, Role.USE, lane, lane == null ? 0 : lane.cursor, step, stepId, value, refusal);
+    }
+
+    /** Relies on the first free position of a lane, or on a cell's content, and leaves it as it is. */
+    public static Hold partner(LiveEnd end, @Nullable Lane lane, int step, long stepId) {
+        return new Hold(end, Role.REASON, lane, lane == null ? 0 : lane.cursor, step, stepId, null, null);
     }
 
     /** Its durable form, with that number for its end. Only what cannot be worked out again is in it. */

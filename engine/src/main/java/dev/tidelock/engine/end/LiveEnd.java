@@ -57,6 +57,7 @@ public abstract class LiveEnd {
     public boolean unreported;
     public boolean busy;
     public boolean offeredBlocked;
+    public boolean offeredWanted;
     public boolean releaseIsAwaited;
     public boolean contentUnreported;
 
@@ -102,6 +103,11 @@ public abstract class LiveEnd {
     /** The lane with something free that has waited longest. */
     public @Nullable Lane first() {
         return first;
+    }
+
+    /** Whether a lossy sink would keep an item that it got now. */
+    public boolean isWanted() {
+        return first != null;
     }
 
     public @Nullable Lane choice(int choice) {

@@ -73,12 +73,12 @@ final class Finder {
         return false;
     }
 
-    /** The lane whose item the step takes from a source. */
+    /** The lane whose item or room the step has chosen at an end. */
     @Nullable
-    Lane lane(int use) {
-        return snapshot == null
-                ? view.end(step.end(use)).choice(step.choice(use))
-                : snapshot.lane(step.end(use), step.choice(use));
+    Lane lane(int end, int choice) {
+        return snapshot == null || !view.end(end).kind().source()
+                ? view.end(end).choice(choice)
+                : snapshot.lane(end, choice);
     }
 
     void cancel() {

@@ -23,6 +23,7 @@ final class MirrorEnd extends LiveEnd {
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
     private boolean certain;
+    private boolean wanted;
 
     /**
      * Rounds that began before this mirror did may still hold the end. Their coordinator has forgotten what they hold, so a
@@ -40,6 +41,7 @@ final class MirrorEnd extends LiveEnd {
     void update(Messages.EndOffer offer) {
         blocked = offer.getBlocked();
         certain = offer.getCertain();
+        wanted = offer.getWanted();
         offeredOwner = offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
         heldFromBefore &= offeredOwner != null;
         if (offer.getBusy()) {
@@ -85,6 +87,12 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public boolean isBlocked() {
         return blocked || heldFromBefore || broken || piece.votes.isPassedOver();
+    }
+
+    /** The offer does not say how much room there is, so a round under way may have had all of it. */
+    @Override
+    public boolean isWanted() {
+        return wanted && uses == 0;
     }
 
     @Override

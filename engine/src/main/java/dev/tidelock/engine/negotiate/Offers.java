@@ -91,7 +91,7 @@ final class Offers {
         }
     }
 
-    /** The lanes of a lossy sink are its own affair: it always accepts. */
+    /** The lanes of a lossy sink are its own affair: it always accepts, and says only whether it has room. */
     void report(Lane lane) {
         if (lane.end.piece.offered && !lane.unreported && !lane.end.definition.lossy()) {
             lane.unreported = true;
@@ -173,7 +173,12 @@ final class Offers {
                 .setEnd(end.index)
                 .setBlocked(end.isBlocked())
                 .setCertain(end.isCertain())
+                .setWanted(end.definition.lossy() && end.isWanted())
                 .setBusy(end.busy);
+        if (end.offeredWanted != offer.getWanted()) {
+            hurry(Urgency.SOON);
+        }
+        end.offeredWanted = offer.getWanted();
         if (end.offeredBlocked != offer.getBlocked()) {
             hurry(Urgency.NOW);
         }

@@ -48,7 +48,7 @@ final class Planner {
             boolean followsRound = false;
             boolean servesPort = false;
             boolean advancesItem = false;
-            for (int index = 0; index < step.uses() + step.reasons(); index++) {
+            for (int index = 0; index < step.uses() + step.reasons() + step.partners(); index++) {
                 LiveEnd end = end(view, index);
                 crossesCut |= !end.piece.isOwn();
                 followsRound |= end.isHeld() || end.isOverbooked();
@@ -97,6 +97,11 @@ final class Planner {
         for (int reason = 0; reason < step.reasons(); reason++) {
             holds.add(Hold.of(view.end(step.reason(reason)), Hold.Role.REASON, round.steps, stepId, null));
         }
+        for (int partner = 0; partner < step.partners(); partner++) {
+            int end = step.partner(partner);
+            Lane lane = view.finder.lane(end, step.partnerChoice(partner));
+            holds.add(Hold.partner(view.end(end), lane, round.steps, stepId));
+        }
         coordinator.addStep(round, holds);
         holds.clear();
     }
@@ -110,7 +115,7 @@ final class Planner {
                     ? Hold.of(end, Hold.Role.ROOM, place, stepId, value)
                     : own.sink(place, stepId, value);
         }
-        Lane lane = end.kind().source() ? view.finder.lane(use) : end.first();
+        Lane lane = view.finder.lane(step.end(use), step.choice(use));
         return Hold.use(end, lane, place, stepId, value, step.refusal());
     }
 
@@ -119,7 +124,7 @@ final class Planner {
         Set<Piece> involved = new HashSet<>();
         long latestHolder = 0;
         boolean onCredit = false;
-        for (int index = 0; index < step.uses() + step.reasons(); index++) {
+        for (int index = 0; index < step.uses() + step.reasons() + step.partners(); index++) {
             LiveEnd end = end(view, index);
             involved.add(end.piece);
             onCredit |= end.isOverbooked();
@@ -128,9 +133,13 @@ final class Planner {
         return coordinator.roundFor(involved, latestHolder, onCredit);
     }
 
-    /** The step's uses, and then its reasons. */
+    /** The step's uses, then its reasons, and then its partners. */
     private static LiveEnd end(View view, int index) {
         Step step = view.finder.step;
-        return view.end(index < step.uses() ? step.end(index) : step.reason(index - step.uses()));
+        if (index < step.uses()) {
+            return view.end(step.end(index));
+        }
+        int unused = index - step.uses();
+        return view.end(unused < step.reasons() ? step.reason(unused) : step.partner(unused - step.reasons()));
     }
 }

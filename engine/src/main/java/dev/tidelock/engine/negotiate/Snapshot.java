@@ -44,6 +44,11 @@ final class Snapshot implements Ends {
     }
 
     @Override
+    public boolean drops(int end) {
+        return !states.get(end).free();
+    }
+
+    @Override
     public boolean certain(int end) {
         return states.get(end).certain();
     }
@@ -71,16 +76,21 @@ final class Snapshot implements Ends {
     /** Whether all that the step uses or relies on is still as it was. */
     boolean stillAllows(Step step) {
         for (int use = 0; use < step.uses(); use++) {
-            int end = step.end(use);
-            State then = states.get(end);
-            boolean same = view.end(end).kind().source()
-                    ? then.heads().get(step.choice(use)).waits()
-                    : Objects.equals(then.cell(), content(end));
-            if (!same || !view.ready(end)) {
+            if (!stillTakesPart(step.end(use), step.choice(use))) {
                 return false;
             }
         }
-        return IntStream.range(0, step.reasons()).map(step::reason).allMatch(this::isUnchanged);
+        return IntStream.range(0, step.reasons()).map(step::reason).allMatch(this::isUnchanged)
+                && IntStream.range(0, step.partners())
+                        .allMatch(index -> stillTakesPart(step.partner(index), step.partnerChoice(index)));
+    }
+
+    private boolean stillTakesPart(int end, int choice) {
+        State then = states.get(end);
+        boolean same = view.end(end).kind().source()
+                ? then.heads().get(choice).waits()
+                : Objects.equals(then.cell(), content(end));
+        return same && view.ready(end);
     }
 
     /** Whether it had items, and none of them waits any more. */
@@ -108,7 +118,7 @@ final class Snapshot implements Ends {
             heads.add(new Head(lane, lane.cursor, lane.item(lane.cursor)));
         }
         return new State(
-                view.ready(index), view.certain(index), end.first() != null, view.since(index), heads, content(index));
+                view.ready(index), view.certain(index), !view.drops(index), view.since(index), heads, content(index));
     }
 
     private @Nullable Value content(int end) {

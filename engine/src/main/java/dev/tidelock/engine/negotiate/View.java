@@ -77,6 +77,11 @@ final class View implements Ends {
     }
 
     @Override
+    public boolean drops(int end) {
+        return !ends[end].isWanted();
+    }
+
+    @Override
     public boolean certain(int end) {
         return ends[end].admits(self) && ends[end].isCertain();
     }

@@ -154,6 +154,13 @@ final class ProgressOracle {
         }
 
         @Override
+        public boolean drops(int index) {
+            return ends.get(index).end().kind().port()
+                    ? waiting(ends.get(index)).isEmpty()
+                    : !hasRoom(ends.get(index));
+        }
+
+        @Override
         public boolean certain(int index) {
             return !inDoubt.contains(ends.get(index).end().name());
         }

@@ -102,22 +102,38 @@ class AgreementTest {
     }
 
     private void checkOtherWorlds(World world, int region, Window window, Step step, Random random) {
-        BitSet relied = used(step);
+        Map<Integer, Integer> choices = new TreeMap<>();
+        IntStream.range(0, step.uses()).forEach(use -> choices.put(step.end(use), step.choice(use)));
+        IntStream.range(0, step.partners()).forEach(i -> choices.put(step.partner(i), step.partnerChoice(i)));
+        BitSet reasons = new BitSet();
         for (int i = 0; i < step.reasons(); i++) {
-            assertThat(window.certain(step.reason(i)) && !relied.get(step.reason(i)))
-                    .as("a reason is certain, unused and given once")
+            int end = step.reason(i);
+            assertThat(window.certain(end)
+                            && !reasons.get(end)
+                            && (!choices.containsKey(end)
+                                    || window.ends.get(end).kind() == End.Kind.PUT))
+                    .as("a reason is certain, given once, and unused unless it is a put port")
                     .isTrue();
-            relied.set(step.reason(i));
+            reasons.set(end);
         }
         World other = world;
         for (int i = 0; i < OTHER_WORLDS; i++) {
             World next = other.disturbed(random);
-            if (relied.stream().allMatch(end -> alike(world, next, window.ends.get(end)))) {
+            if (reasons.stream().allMatch(end -> alike(world, next, window.ends.get(end)))
+                    && choices.entrySet().stream()
+                            .allMatch(use -> stillHas(world, next, window.ends.get(use.getKey()), use.getValue()))) {
                 other = next;
                 cases.count("other world");
                 checkAllowed(other, region, window.ends, step);
             }
         }
+    }
+
+    /** A round checks only the chosen client of a port that it uses. */
+    private static boolean stillHas(World world, World other, End end, int choice) {
+        return end.kind() == End.Kind.PUT
+                ? other.requests(end.name()).indexOf(world.requests(end.name()).get(choice)) == choice
+                : alike(world, other, end);
     }
 
     private static boolean alike(World world, World other, End end) {
@@ -137,6 +153,8 @@ class AgreementTest {
                     .as("%s", world)
                     .singleElement()
                     .matches(put -> reference.mayFail(world.state(), put));
+            checkRestCouldFire(
+                    world, reference.wiring().portNode(reference.wiring().port(first.name())));
         } else if (last.kind() == End.Kind.PUSH && last.node() == End.NO_NODE) {
             cases.count("dead letter");
             assertThat(step.value(1)).isEqualTo(world.offers(first).getFirst());
@@ -144,6 +162,8 @@ class AgreementTest {
                 assertThat(reference.deadLetters(world.state()))
                         .as("%s", world)
                         .contains(world.deployment().buffer(first.name()));
+                int exit = reference.wiring().outputs(world.deployment().buffer(first.name()))[0];
+                checkRestCouldFire(world, reference.wiring().node(exit));
             }
         } else {
             cases.count(step.reasons() > 0 ? "step with reasons" : "step");
@@ -159,6 +179,12 @@ class AgreementTest {
             }
         }
         return effect;
+    }
+
+    private static void checkRestCouldFire(World world, int node) {
+        assertThat(world.deployment().reference.failsInAReadyFlow(world.state(), world.pending(), node))
+                .as("the rest of the step could fire in %s", world)
+                .isTrue();
     }
 
     /** The automaton need not fire a step that has no effect at all. */

@@ -50,6 +50,11 @@ final class Window implements Ends {
     }
 
     @Override
+    public boolean drops(int end) {
+        return !world.waiting(ends.get(end));
+    }
+
+    @Override
     public boolean certain(int end) {
         return !uncertain.get(end);
     }

@@ -6,7 +6,7 @@ options { contextSuperClass = IndexedContext; }
 file       : ('section' section=name ';')? ('import' imports+=name ';')* definition* EOF ;
 definition : ID '='? component ;
 component  : name | inline ;
-inline     : signature (atom | group) ;
+inline     : signature (atom | group (';' group)*) ;
 
 signature  : ('<' (parameter (',' parameter)*)? '>')? '(' (node (',' node)*)? ')' ;
 parameter  : variable (':' type | signature)? ;
@@ -14,9 +14,10 @@ node       : variable (mark=('?' | '!' | ':') type?)? | mark=('?' | '!' | ':') t
 type       : typeAtom (('*' | '^') typeAtom)* ;
 typeAtom   : '$'? name | '(' type ')' ;
 
+// A ';' ends the body of a loop or a branch.
 group
-    : instance ((';' | '*' | '+') instance)*                        # instances
-    | ('|' (STRING | variable))? '{' group* ('|' predicate)? '}'    # set
+    : instance (('*' | '+') instance)*                              # instances
+    | ('|' (STRING | variable))? '{' (group (';' group)*)* ('|' predicate)? '}'  # set
     | 'for' ID '=' term group                                       # loop
     | 'if' predicate group otherwise?                               # conditional
     ;

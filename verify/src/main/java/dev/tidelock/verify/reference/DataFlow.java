@@ -30,6 +30,7 @@ final class DataFlow {
     private final Map<Integer, Value> values = new HashMap<>();
     private final Map<Integer, Request> requestsByWire = new LinkedHashMap<>();
     private State next;
+    private boolean failed;
 
     DataFlow(Tables setting, List<Table> tables, Transition transition) {
         wiring = setting.wiring();
@@ -60,6 +61,7 @@ final class DataFlow {
                 }
             }
         } catch (ExpressionFailure _) {
+            failed = true;
             return Optional.empty();
         }
         TreeSet<String> nodes = new TreeSet<>();
@@ -68,6 +70,11 @@ final class DataFlow {
         wiring.components(flow).forEach(component -> parts.add(served(component)));
         int region = wiring.region(wiring.node(flow.nextSetBit(0)));
         return Optional.of(new Step(region, flow, nodes, served(flow), parts, next));
+    }
+
+    /** Whether it is no candidate because an expression fails. */
+    boolean fails() {
+        return candidate().isEmpty() && failed;
     }
 
     private Map<Request, Value> served(BitSet wires) {

@@ -72,6 +72,15 @@ public final class Reference {
                 .toList();
     }
 
+    /** Whether an expression fails in a flow through the node, for which all the ports and buffers are ready. */
+    public boolean failsInAReadyFlow(State state, Collection<Request> pending, int node) {
+        Tables setting = new Tables(wiring, state, List.copyOf(pending));
+        List<Table> tables = setting.ofRegion(node);
+        return Transition.product(tables).stream()
+                .filter(transition -> transition.flow().stream().anyMatch(wire -> wiring.node(wire) == node))
+                .anyMatch(transition -> new DataFlow(setting, tables, transition).fails());
+    }
+
     private List<Step> inEveryRegion(State state, Collection<Request> pending, boolean allowedOnly) {
         for (Request request : pending) {
             int port = wiring.port(request.port());
