@@ -25,6 +25,8 @@
   </modules>
 
   <properties>
+    <test.timeout>15m</test.timeout>
+    <surefire.timeout>3600</surefire.timeout>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <grpc.version>1.85.1</grpc.version>
@@ -230,6 +232,13 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</argLine>
+            <!-- A test that hangs is interrupted and shows all stacks. A JVM that hangs even so is ended. -->
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = ${test.timeout}
+                junit.jupiter.execution.timeout.threaddump.enabled = true
+              </configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <plugin>

@@ -7,6 +7,10 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>tidelock-cli</artifactId>
+  <properties>
+    <test.timeout>5m</test.timeout>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidelock</groupId>

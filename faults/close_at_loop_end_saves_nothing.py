@@ -3,7 +3,7 @@
 
 A worker task reads inside `async with connect()`, and acknowledges five items. Then `main` returns, or with `--end
 sigterm` a signal handler calls `sys.exit`. Either way `asyncio.run` cancels the worker, whose `async with` closes the
-connection. The name's next reader must get none of the five again. With `--end cancel`, `main` cancels the worker itself.
+connection. The name's next reader must get none of the five again. With `--end cancel`, `main` cancels the worker.
 """
 
 import services

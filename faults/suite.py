@@ -1,0 +1,95 @@
+"""Runs the cases of cases.txt side by side, each on cores of its own. It fails if a fixed bug's case does not pass."""
+
+import argparse
+import os
+import queue
+import shlex
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+FOLDER = Path(__file__).parent
+LOGS = FOLDER.parent / "target/faults"
+CORES_EACH = 4
+CLEAN_UP_SECONDS = 30
+SECONDS = {"open": 100, "fixed": 600}
+# By state and exit code. An open bug may be a race, so it need not show.
+VERDICTS = {("open", 0): "did not show", ("open", 1): "failed as expected", ("fixed", 0): "passed"}
+OTHERWISE = {"open": "gave no verdict", "fixed": "FAILED"}
+
+
+class Case(NamedTuple):
+    state: str
+    script: str
+    arguments: list[str]
+
+    def __str__(self) -> str:
+        return " ".join([self.script, *self.arguments])
+
+
+def read_cases() -> list[Case]:
+    rows = [shlex.split(line, comments=True) for line in (FOLDER / "cases.txt").read_text().splitlines()]
+    cases = [Case(row[0], row[1], row[2:]) for row in rows if row]
+    scripts = {path.stem for path in FOLDER.glob("*.py") if "\nrun(" in path.read_text()}
+    if strays := scripts ^ {case.script for case in cases}:
+        sys.exit(f"error: cases.txt and the scripts disagree on {', '.join(sorted(strays))}")
+    return cases
+
+
+def exit_code(case: Case, cores: list[int], log: Path) -> int | None:
+    """None if the script ran out of time. It is then asked to stop its servers, and killed if it does not."""
+    command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, str(FOLDER / f"{case.script}.py")]
+    with log.open("w") as output:
+        child = subprocess.Popen(
+            command + case.arguments,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+        )
+    with suppress(subprocess.TimeoutExpired):
+        return child.wait(SECONDS[case.state])
+    child.terminate()
+    with suppress(subprocess.TimeoutExpired):
+        child.wait(CLEAN_UP_SECONDS)
+    with suppress(ProcessLookupError):
+        os.killpg(child.pid, signal.SIGKILL)
+    return None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("which", nargs="+", help="open, fixed, or the names of scripts")
+    which = set(parser.parse_args().which)
+    cases = [case for case in read_cases() if case.state in SECONDS and which & {case.state, case.script}]
+    LOGS.mkdir(parents=True, exist_ok=True)
+    cores = sorted(os.sched_getaffinity(0))
+    places = max(1, len(cores) // CORES_EACH)
+    free: queue.Queue[list[int]] = queue.Queue()
+    for place in range(places):
+        free.put(cores[place::places])
+
+    def judge(case: Case) -> str:
+        log = LOGS / f"{str(case).replace(' ', '_')}.log"
+        place, start = free.get(), time.monotonic()
+        code = exit_code(case, place, log)
+        free.put(place)
+        verdict = OTHERWISE[case.state] if code is None else VERDICTS.get((case.state, code), OTHERWISE[case.state])
+        figure = "out of time" if code is None else log.read_text(errors="replace").strip().rpartition("\n")[2]
+        print(f"{case}: {verdict} in {time.monotonic() - start:.0f} s ({figure[:160]})", flush=True)
+        return verdict
+
+    with ThreadPoolExecutor(places) as pool:
+        verdicts = Counter(pool.map(judge, cases))
+    print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.items()) + f". The logs are in {LOGS}.")
+    return int(OTHERWISE["fixed"] in verdicts)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
