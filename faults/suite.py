@@ -3,6 +3,7 @@
 import argparse
 import os
 import queue
+import re
 import shlex
 import signal
 import subprocess
@@ -16,6 +17,7 @@ from typing import NamedTuple
 
 FOLDER = Path(__file__).parent
 LOGS = FOLDER.parent / "target/faults"
+SCRIPT = re.compile(r"^ *run\(", re.MULTILINE)
 CORES_EACH = 4
 CLEAN_UP_SECONDS = 30
 SECONDS = {"open": 100, "fixed": 600}
@@ -36,7 +38,7 @@ class Case(NamedTuple):
 def read_cases() -> list[Case]:
     rows = [shlex.split(line, comments=True) for line in (FOLDER / "cases.txt").read_text().splitlines()]
     cases = [Case(row[0], row[1], row[2:]) for row in rows if row]
-    scripts = {path.stem for path in FOLDER.glob("*.py") if "\nrun(" in path.read_text()}
+    scripts = {path.stem for path in FOLDER.glob("*.py") if SCRIPT.search(path.read_text())}
     if strays := scripts ^ {case.script for case in cases}:
         sys.exit(f"error: cases.txt and the scripts disagree on {', '.join(sorted(strays))}")
     return cases
