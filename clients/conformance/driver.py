@@ -15,8 +15,11 @@ A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fi
 
 import json
 import os
+import signal
 import subprocess
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -99,6 +102,14 @@ class Driver:
 
     def reader(self, port: str, **options: object) -> "Session":
         return self._open("reader", port, options)
+
+    @contextmanager
+    def hung(self) -> Iterator[None]:
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._process.send_signal(signal.SIGCONT)
 
     def crash(self) -> None:
         self._process.kill()

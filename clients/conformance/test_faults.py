@@ -1,9 +1,9 @@
 """Servers fail under all clients at once."""
 
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 
-from driver import as_json
+from driver import Driver, as_json
 from suite import Case, field
 
 
@@ -13,6 +13,27 @@ class Faults(Case):
 
     def test_a_paused_leader(self) -> None:
         self._deliver_each_item_once_through(self.cluster.paused)
+
+    def test_a_hung_session_that_was_replaced_during_a_failover_stays_ended(self) -> None:
+        sources = [self.cluster.new_queue()[0] for _ in self.drivers]
+        hung = [driver.writer(source, client="crane") for driver, source in zip(self.drivers, sources)]
+        for writer in hung:
+            writer.put("a")
+        successor = Driver(self.drivers[0].language)
+        self.addCleanup(successor.crash)
+        leader = self.cluster.leader()
+        with ExitStack() as stack:
+            for driver in self.drivers:
+                stack.enter_context(driver.hung())
+            with self.cluster.killed(leader):
+                self.cluster.connect(successor)
+                replacements = [successor.writer(source, client="crane") for source in sources]
+        self.cluster.leader()
+        for writer, replacement in zip(hung, replacements):
+            with self.subTest(writer.driver.language):
+                with self.rejects("SUPERSEDED"):
+                    writer.put("b")
+                self.assertEqual(replacement.put("c")["outcome"], "completed")
 
     def test_an_unknown_put_is_settled_by_repeating(self) -> None:
         lanes = []

@@ -1,6 +1,6 @@
 """Durable names: repeats, done, and going on after a restart."""
 
-from driver import Driver, as_json
+from driver import Driver, Rejected, as_json
 from suite import Case, field, for_each_client
 
 
@@ -72,6 +72,12 @@ class Names(Case):
         driver.writer(give, client="crane")
         with self.rejects("SUPERSEDED"):
             older.put("a")
+
+    @for_each_client
+    def test_a_name_that_utf8_cannot_hold_is_not_altered(self, driver: Driver) -> None:
+        source, _ = self.cluster.new_queue()
+        with self.assertRaisesRegex(Rejected, "surrogate"):
+            driver.writer(source, client="crane-\ud83d")
 
     @for_each_client
     def test_a_throwaway_name_is_erased_unless_it_holds_an_item(self, driver: Driver) -> None:

@@ -1,3 +1,4 @@
+import { randomInt } from "node:crypto";
 import { type Client, type StatusObject, status } from "@grpc/grpc-js";
 import { type Code, TidelockError } from "./errors.js";
 import { type Fed, Feed } from "./feed.js";
@@ -75,7 +76,10 @@ export class Link {
 
   constructor(servers: Servers, open: Open, listener: Listener) {
     this.#servers = servers;
-    this.#open = { ...open, reconnects: true };
+    if (open.client?.isWellFormed() === false) {
+      throw new TidelockError("BAD_REQUEST", "the client name has half of a surrogate pair");
+    }
+    this.#open = { ...open, reconnects: true, generation: open.resume ? randomInt(2, 2 ** 48) : 0 };
     this.#listener = listener;
   }
 
@@ -223,8 +227,8 @@ export class Link {
     stream.quietTicks = 0;
     if (opened) {
       this.#everOpened = true;
-      // Only the first stream resumes. Two processes with one name would otherwise end each other for ever.
-      this.#open = { ...this.#open, resume: false };
+      // Later streams go on in this generation, and are turned away once another session has opened the name.
+      this.#open = { ...this.#open, resume: false, generation: opened.generation ?? 0 };
       this.#noteCopies(stream.address, opened.fallbacks ?? []);
       this.#listener.onOpened(opened);
     }

@@ -5,6 +5,7 @@ which hold them through the election, and moves only when one of them opens as t
 to those copies ready. Time is counted in ticks of the loop, so a client that was itself held up blames no server.
 """
 
+import secrets
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -50,6 +51,8 @@ class Link:
         self._servers = servers
         self._opening = opening
         self._opening.reconnects = True
+        if opening.resume:
+            self._opening.generation = 2 + secrets.randbits(62)
         self._listener = listener
         self._streams: dict[str, Stream] = {}
         self._current: Stream | None = None
@@ -139,8 +142,9 @@ class Link:
         stream.quiet_ticks = 0
         if opened:
             self._ever_opened = True
-            # Only the first stream resumes. Two processes with one name would otherwise end each other for ever.
+            # Later streams go on in this generation, and are turned away once another session has opened the name.
             self._opening.resume = False
+            self._opening.generation = response.opened.generation
             self._note_copies(stream.address, response.opened.fallbacks)
             self._listener.on_opened(response.opened)
         if stream is self._current:

@@ -15,6 +15,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -42,8 +43,11 @@ public final class AdminClient {
     /** Waits for as long as a live server works on the call. */
     public String call(String method, String json) {
         List<String> replies = new ArrayList<>();
-        AdminRequest request =
-                AdminRequest.newBuilder().setMethod(method).setJson(json).build();
+        AdminRequest request = AdminRequest.newBuilder()
+                .setMethod(method)
+                .setJson(json)
+                .setId(UUID.randomUUID().toString())
+                .build();
         run(AdminGrpc.getCallMethod(), request, reply -> !replies.add(reply));
         return replies.get(0);
     }

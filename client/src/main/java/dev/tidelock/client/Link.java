@@ -15,6 +15,8 @@ import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,6 +76,8 @@ final class Link {
 
     private static final Request PING = Request.newBuilder().setPing(true).build();
 
+    private static final SecureRandom GENERATIONS = new SecureRandom();
+
     private final Servers servers;
     private final Listener listener;
     private final Map<String, Stream> attempts = new HashMap<>();
@@ -98,7 +102,13 @@ final class Link {
 
     Link(Servers servers, Open open, Listener listener) {
         this.servers = servers;
-        this.open = open.toBuilder().setReconnects(true).build();
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(open.getClient())) {
+            throw new TidelockException(Code.BAD_REQUEST, "the client name has half of a surrogate pair");
+        }
+        this.open = open.toBuilder()
+                .setReconnects(true)
+                .setGeneration(open.getResume() ? GENERATIONS.nextLong(2, Long.MAX_VALUE) : open.getGeneration())
+                .build();
         this.listener = listener;
     }
 
@@ -421,8 +431,11 @@ final class Link {
             }
             current = this;
             everOpened = true;
-            // Only the first stream resumes. Two processes with one name would otherwise end each other for ever.
-            open = open.toBuilder().setResume(false).build();
+            // Later streams go on in this generation, and are turned away once another session has opened the name.
+            open = open.toBuilder()
+                    .setResume(false)
+                    .setGeneration(opened.getGeneration())
+                    .build();
             endSearch();
             noteCopies(address, opened.getFallbacksList());
             listener.onOpened(opened);

@@ -18,6 +18,11 @@ import java.util.function.Consumer;
  * method blocks, so call it on a virtual thread, and throws only {@link ClusterException}.
  */
 public interface ClusterAdmin {
+    /** The same, for one change that is asked for by this call. Otherwise each change is a new call. */
+    default ClusterAdmin during(AdminCall call) {
+        return this;
+    }
+
     /** Returns when the ports are ready. */
     Deploy.Reply deploy(Deploy request);
 

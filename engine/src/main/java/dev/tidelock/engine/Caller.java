@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Hears the answers to one {@link Session}. Answers may come in any order of {@code seq}. */
 public interface Caller {
+    /** Comes just before {@link #opened}, with the generation in which a later session would go on. */
+    default void joined(long generation) {}
+
+    /** Ends a {@linkplain Opening#arrivedNanos single request} that did nothing, and needs this generation. */
+    default void askAgain(long generation) {}
+
     /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */
     void opened(Operation operation, long nextSeq, long done);
 

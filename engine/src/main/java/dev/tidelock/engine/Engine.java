@@ -13,11 +13,13 @@ public interface Engine {
     /**
      * Opens a session for a client on a port. The caller hears {@link Caller#opened} or {@link Caller#failed} first,
      * but requests may follow at once.
-     *
-     * @param resume whether the client has restarted: its other sessions on the port are ended, its saved requests are
-     *     withdrawn, and {@code opened} waits until none of its operations is in doubt
      */
-    Session open(String connector, String port, String client, boolean resume, Caller caller);
+    Session open(String connector, String port, String client, Opening opening, Caller caller);
+
+    /** For a client that knows nothing of generations. */
+    default Session open(String connector, String port, String client, boolean resume, Caller caller) {
+        return open(connector, port, client, new Opening(resume, Opening.ANY_GENERATION), caller);
+    }
 
     /** To be called before the first turn. Without it, the host is {@link Host#NONE}. */
     void attach(Host host);

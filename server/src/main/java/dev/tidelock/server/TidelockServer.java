@@ -88,7 +88,8 @@ public final class TidelockServer implements AutoCloseable {
             var ports = new Ports(member, metrics);
             var relief = new Relief(member, metrics);
             var forwarder = new Forwarder(ports, member, network);
-            var routes = new Routes(config.advertisedHost(), gatekeeper, forwarder, admin, metrics, member::health);
+            var routes = new Routes(
+                    config.advertisedHost(), gatekeeper, network.liveness(), forwarder, admin, metrics, member::health);
             listeners.register(listen(
                     config.listen(),
                     () -> GrpcServer.start(

@@ -133,6 +133,30 @@ class ForwardingTest {
         assertThat(answer.join().status()).isEqualTo(503);
     }
 
+    @Test
+    void aRequestThatMayHaveBeenAcceptedStaysInItsGeneration() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+        while (leader.shard.lastOpening.generation() != 70) {
+            leader.shard.answer(caller -> caller.askAgain(70));
+            expectPut(leader);
+        }
+        entry.follow(successor);
+        expectPut(successor);
+        assertThat(successor.shard.lastOpening.generation()).isEqualTo(70);
+        assertThat(successor.shard.lastOpening.arrivedNanos()).isPresent();
+
+        successor.shard.answer(caller -> caller.askAgain(50));
+
+        assertThat(answer.join().field("outcome")).isEqualTo("unknown");
+        assertThat(successor.shard.heard).isEmpty();
+    }
+
+    @Test
+    void aNameThatUtf8CannotHoldIsRejected() {
+        assertThat(http.post("put", PUT.replace("'c'", "'c\\ud83d'")).status()).isEqualTo(400);
+        assertThat(leader.shard.heard).isEmpty();
+    }
+
     private CompletableFuture<Answer> putAtLeader() throws InterruptedException {
         CompletableFuture<Answer> answer = http.postLater("put", PUT);
         expectPut(leader);

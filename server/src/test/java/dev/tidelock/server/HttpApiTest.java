@@ -170,12 +170,16 @@ class HttpApiTest {
     }
 
     @Test
-    void metricsAreNamedForTheProductAndNeverForAClient() {
+    void metricsAreNamedForTheProductAndNeverForAClient() throws InterruptedException {
         deployFifo("counted");
         put("counted/in", 1, "0");
-        String metrics = new Http(cluster.http(cluster.leaderOf("counted", "in")))
-                .get("/metrics")
-                .body();
+        Http leader = new Http(cluster.http(cluster.leaderOf("counted", "in")));
+        // Engines are sampled now and then.
+        String metrics = leader.get("/metrics").body();
+        for (int tries = 0; tries < 600 && !metrics.contains("tidelock_steps_total"); tries++) {
+            Thread.sleep(100);
+            metrics = leader.get("/metrics").body();
+        }
         assertThat(metrics.lines().filter(line -> !line.startsWith("#")))
                 .allMatch(line -> line.startsWith("tidelock_"));
         assertThat(metrics)

@@ -100,7 +100,10 @@ final class StubMember implements Member, Directory {
 
     @Override
     public ClusterAdmin admin() {
-        return Reflection.newProxy(ClusterAdmin.class, (_, _, _) -> {
+        return Reflection.newProxy(ClusterAdmin.class, (admin, method, _) -> {
+            if (method.getName().equals("during")) {
+                return admin;
+            }
             throw new UnsupportedOperationException();
         });
     }

@@ -7,6 +7,7 @@ import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Value;
@@ -27,6 +28,8 @@ final class StubShard implements Leadership, Engine {
     final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
     /** The last that a session identified itself with. */
     volatile long ticket;
+
+    volatile Opening lastOpening = new Opening(false, Opening.ANY_GENERATION);
 
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -136,8 +139,9 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
-    public Session open(String connector, String port, String client, boolean resume, Caller caller) {
+    public Session open(String connector, String port, String client, Opening opening, Caller caller) {
         callers.add(caller);
+        lastOpening = opening;
         heard.add("open " + connector + "/" + port + " " + client);
         return new Session() {
             @Override

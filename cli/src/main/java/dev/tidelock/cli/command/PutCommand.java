@@ -44,10 +44,6 @@ final class PutCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (json.contains("\uFFFD")) {
-            // The JVM has put that character in place of bytes that it could not decode.
-            throw Failure.badInput("the value is not text in this locale's encoding, or has U+FFFD: pass it on stdin");
-        }
         Payload value = json.equals(STDIN) ? null : JsonLines.parse(json, "the value");
         if (fromLine < 1 || (value != null && fromLine != 1)) {
             throw Failure.badInput("--from-line must be at least 1, and is only for stdin");

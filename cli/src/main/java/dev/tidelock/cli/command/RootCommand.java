@@ -97,6 +97,7 @@ public final class RootCommand {
         commands.forEach(line::addSubcommand);
         styleHelp(line);
         return line.registerConverter(Duration.class, Durations::parse)
+                .registerConverter(String.class, RootCommand::requireDecoded)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setOverwrittenOptionsAllowed(true)
@@ -104,6 +105,15 @@ public final class RootCommand {
                 .setUsageHelpLongOptionsMaxWidth(26)
                 .setParameterExceptionHandler(Errors::onBadUsage)
                 .setExecutionExceptionHandler((error, _, parsed) -> Errors.report(error, parsed.originalArgs()));
+    }
+
+    /** The JVM puts U+FFFD in place of bytes that it cannot decode, which would make different names one. */
+    private static String requireDecoded(String argument) {
+        if (argument.contains("\uFFFD")) {
+            throw new CommandLine.TypeConversionException(
+                    "it is not text in this locale's encoding, or has U+FFFD; a value can be passed on stdin");
+        }
+        return argument;
     }
 
     private static void styleHelp(CommandLine line) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that need no cluster. */
@@ -108,15 +109,19 @@ class OfflineCommandsTest {
         assertThat(cli.run("status", "--cluster", "nowhere").exits(2).err()).contains("HOST:PORT");
     }
 
-    @Test
-    void theLauncherWorksThroughALinkAndKeepsNonAsciiArguments() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @CsvSource({"LC_ALL,C", "LANG,xx_XX.UTF-8", "LC_TIME,xx_XX.UTF-8"})
+    void theLauncherWorksThroughALinkAndKeepsNonAsciiArguments(String variable, String locale)
+            throws IOException, InterruptedException {
         Path link = Files.createSymbolicLink(folder.resolve("tl"), Installation.launcher());
         ProcessBuilder launch = new ProcessBuilder("bash", "-c", link + " $'caf\\xc3\\xa9'")
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(folder.resolve("output").toFile());
         Installation.shareCodeWith(launch);
-        launch.environment().put("LC_ALL", "C");
+        launch.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+        launch.environment().put("LANG", "C.UTF-8");
+        launch.environment().put(variable, locale);
         assertThat(launch.start().waitFor()).isEqualTo(2);
         assertThat(Files.readString(folder.resolve("output"))).contains("'café'");
         Files.delete(link);

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.admin;
 
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Balance;
@@ -17,10 +19,12 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.control.Changes;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
@@ -29,6 +33,7 @@ import dev.tidelock.cluster.shard.Leaders;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Takes an operator's requests at this server. Changes go to the catalog's leader; questions go to the shards. */
@@ -46,7 +51,8 @@ public final class AdminDesk implements ClusterAdmin {
     private final Leaders leaders;
     private final LeaderCalls leaderCalls;
     private final Inspector inspector;
-    private final DeployCheck deployCheck = new DeployCheck();
+    private final DeployCheck deployCheck;
+    private final Supplier<AdminCall> call;
 
     public AdminDesk(
             String self, CatalogView view, Follower follower, Calls calls, Leaders leaders, LeaderCalls leaderCalls) {
@@ -57,6 +63,25 @@ public final class AdminDesk implements ClusterAdmin {
         this.leaders = leaders;
         this.leaderCalls = leaderCalls;
         inspector = new Inspector(calls, leaderCalls, leaders);
+        deployCheck = new DeployCheck();
+        call = AdminCall::fresh;
+    }
+
+    private AdminDesk(AdminDesk desk, AdminCall only) {
+        self = desk.self;
+        view = desk.view;
+        follower = desk.follower;
+        calls = desk.calls;
+        leaders = desk.leaders;
+        leaderCalls = desk.leaderCalls;
+        inspector = desk.inspector;
+        deployCheck = desk.deployCheck;
+        call = () -> only;
+    }
+
+    @Override
+    public ClusterAdmin during(AdminCall only) {
+        return new AdminDesk(this, only);
     }
 
     public void serve(Copies copies) {
@@ -168,7 +193,13 @@ public final class AdminDesk implements ClusterAdmin {
 
     /** Refreshes the view afterwards, so that this server routes by the change as soon as it has answered. */
     private <Q, R> R change(Method<Q, R> method, Q request, Duration patience) {
-        R reply = leaderCalls.call(Shard.CATALOG, method, request, patience);
+        AdminCall made = call.get();
+        ByteString body = Codec.write(request);
+        R reply = leaderCalls.callAfresh(
+                Shard.CATALOG,
+                Changes.carrying(method),
+                () -> new Changes.Copy(made.id(), System.nanoTime() - made.arrivedNanos(), body),
+                patience);
         fresh();
         return reply;
     }

@@ -49,6 +49,10 @@ public final class Edit {
         definitions.put(layout, Codec.pack(definition));
     }
 
+    public void put(RecentCall call) {
+        settings.put(call.key(), new Table.Row<>(version(), Codec.write(call).toStringUtf8()));
+    }
+
     public void setBalancing(boolean on) {
         settings.put(Catalog.BALANCING, new Table.Row<>(version(), Boolean.toString(on)));
     }

@@ -12,7 +12,9 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.control.Changes.Subject;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copy;
@@ -26,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +72,7 @@ public final class Controller implements Copy.CatalogDuty {
 
     private record Term(
             CatalogWriter writer,
+            Changes changes,
             Roster roster,
             Deployer deployer,
             Departures departures,
@@ -95,13 +99,31 @@ public final class Controller implements Copy.CatalogDuty {
         absences.serve();
         Geography.serve(calls);
         serve(Roster.BEAT, (term, beat) -> term.roster().hear(beat));
-        serve(DEPLOY, (term, checked) -> term.deployer().deploy(checked.request(), checked.digest()));
-        serve(UNDEPLOY, (term, request) -> term.deployer().undeploy(request));
-        serve(DRAIN, (term, request) -> term.departures().drain(request));
-        serve(REMOVE, (term, request) -> term.departures().remove(request));
-        serve(MOVE, (term, request) -> term.moves().answer(request));
+        serveChange(
+                DEPLOY,
+                checked -> Subject.connector(checked.request().name()),
+                (term, checked) -> term.deployer().deploy(checked.request(), checked.digest()));
+        serveChange(
+                UNDEPLOY,
+                request -> Subject.connector(request.name()),
+                (term, request) -> term.deployer().undeploy(request));
+        serveChange(
+                DRAIN,
+                request -> Subject.server(request.server()),
+                (term, request) -> term.departures().drain(request));
+        serveChange(
+                REMOVE,
+                request -> Subject.server(request.server()),
+                (term, request) -> term.departures().remove(request));
+        serveChange(
+                MOVE,
+                request -> Subject.connector(request.connector()),
+                (term, request) -> term.moves().answer(request));
         serve(TOP, (term, _) -> term.balancing().top());
-        serve(BALANCE, (term, request) -> term.balancing().set(request));
+        serveChange(
+                BALANCE,
+                request -> request.on() == null ? null : Subject.BALANCER,
+                (term, request) -> term.balancing().set(request));
         serve(REWRITE, (term, catalog) -> {
             term.writer().rewrite(catalog);
             return true;
@@ -120,6 +142,19 @@ public final class Controller implements Copy.CatalogDuty {
                 }
             });
             return true;
+        });
+    }
+
+    /** A request without a subject only asks. */
+    private <Q, R> void serveChange(
+            Method<Q, R> method, Function<Q, @Nullable Subject> subjects, BiFunction<Term, Q, R> handler) {
+        serve(Changes.carrying(method), (term, copy) -> {
+            Q request = Codec.read(copy.request(), method.request());
+            Subject subject = subjects.apply(request);
+            Supplier<R> work = () -> answer(method, () -> handler.apply(term, request));
+            return subject == null
+                    ? work.get()
+                    : method.reply().cast(term.changes().answer(copy, subject, work));
         });
     }
 
@@ -173,7 +208,15 @@ public final class Controller implements Copy.CatalogDuty {
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
         Moves moves = new Moves(writer, roster, deployer, rollouts, calls, leaders);
         Balancing balancing = new Balancing(writer, calls, moves, geography, threads);
-        current = new Term(writer, roster, deployer, new Departures(writer, view), moves, balancing, threads);
+        current = new Term(
+                writer,
+                new Changes(writer::update),
+                roster,
+                deployer,
+                new Departures(writer, view),
+                moves,
+                balancing,
+                threads);
         threads.execute(balancing::run);
         threads.execute(() -> {
             found(writer, group.get().status().members());

@@ -34,7 +34,7 @@ public final class Stocks {
         for (EndStore stored : part.ends()) {
             End end = stored.end();
             boolean counted = end.kind().port()
-                    ? !stored.ledgers().isEmpty()
+                    ? stored.remembersClients()
                     : end.kind() != End.Kind.PUSH && part.stage() != Stage.DISCARDED;
             if (counted) {
                 stocks.add(new Stock(end.kind(), end.name(), stored.undelivered(), heapBytes(stored)));
@@ -93,9 +93,7 @@ public final class Stocks {
     public static List<Effect.Orphan> orphans(PartStore part) {
         List<Effect.Orphan> orphans = new ArrayList<>(part.orphans());
         RecordWriter scratch = new RecordWriter();
-        part.ends().stream()
-                .filter(stored -> !stored.ledgers().isEmpty())
-                .forEach(stored -> orphans.add(orphan(stored, scratch)));
+        part.ends().stream().filter(EndStore::remembersClients).forEach(stored -> orphans.add(orphan(stored, scratch)));
         return orphans;
     }
 

@@ -28,6 +28,8 @@ public final class PortEnd extends OwnEnd {
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
 
+    final Generations generations;
+
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
 
@@ -49,6 +51,7 @@ public final class PortEnd extends OwnEnd {
     public PortEnd(EndStore store, Region region, int index, SavingPorts savingPorts) {
         super(store, region, index);
         this.savingPorts = savingPorts;
+        this.generations = new Generations(this);
         for (Ledger ledger : store.ledgers()) {
             add(ledger);
         }
@@ -75,7 +78,13 @@ public final class PortEnd extends OwnEnd {
         return lanes.get(clients.get(client));
     }
 
+    @Nullable
+    ClientLane existingLane(String client) {
+        return lanes.get(clients.get(client));
+    }
+
     void forget(ClientLane lane) {
+        generations.keep(lane);
         lane.saveChanges();
         clients.remove(lane.ledger.client());
         lanes.remove(lane.id);

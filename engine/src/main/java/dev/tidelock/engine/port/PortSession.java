@@ -1,7 +1,10 @@
 package dev.tidelock.engine.port;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
@@ -59,7 +62,10 @@ public final class PortSession implements Session {
         return session;
     }
 
-    public void open(PortEnd port, String client, boolean resume) {
+    public void open(PortEnd port, String client, Opening opening) {
+        if (!port.generations.admit(this, client, opening)) {
+            return;
+        }
         ClientLane opened = port.laneOf(client);
         if (opened == null) {
             fail(
@@ -69,13 +75,13 @@ public final class PortSession implements Session {
                             : "the shard has no memory for another client; collect those that are gone");
             return;
         }
-        if (resume) {
+        if (port.generations.enter(opened, opening)) {
             opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
             opened.withdrawDetached();
         }
         lane = opened;
         opened.join(this);
-        if (resume) {
+        if (opening.resume()) {
             opened.whenNotHeld(() -> announce(port));
         } else {
             announce(port);
@@ -152,6 +158,7 @@ public final class PortSession implements Session {
             withdrawAll(open);
             open.whenNotHeld(() -> {
                 if (lane != null) {
+                    open.port.generations.end(open);
                     open.forget();
                 }
             });
@@ -207,6 +214,16 @@ public final class PortSession implements Session {
         });
     }
 
+    /** Ends a session that has not opened. A generation that is not {@code saved} is told once it is. */
+    void askAgain(long generation, boolean saved) {
+        Caller listener = requireNonNull(caller);
+        if (saved) {
+            context.closing.add(() -> listener.askAgain(generation));
+        } else {
+            tell(_ -> listener.askAgain(generation));
+        }
+    }
+
     void tell(Consumer<Caller> message) {
         tell(true, message);
     }
@@ -224,8 +241,10 @@ public final class PortSession implements Session {
         if (lane != null) {
             long nextSeq = lane.ledger.nextSeq();
             long done = lane.ledger.done();
+            long generation = port.generations.of(lane);
             tell(listener -> {
                 announced = true;
+                listener.joined(generation);
                 listener.opened(port.operation(), nextSeq, done);
             });
         }

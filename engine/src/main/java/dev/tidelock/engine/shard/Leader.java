@@ -5,6 +5,7 @@ import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
@@ -33,13 +34,13 @@ final class Leader implements Engine {
     }
 
     @Override
-    public Session open(String connector, String port, String client, boolean resume, Caller caller) {
+    public Session open(String connector, String port, String client, Opening opening, Caller caller) {
         PortSession session = new PortSession(context, caller);
         PortEnd end = parts.port(connector, port);
         if (end == null) {
             session.fail(Problem.NO_SUCH_PORT, "shard " + context.shard() + " does not run " + connector + "/" + port);
         } else {
-            session.open(end, client, resume);
+            session.open(end, client, opening);
         }
         return session;
     }

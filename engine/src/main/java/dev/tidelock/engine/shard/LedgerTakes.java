@@ -12,8 +12,8 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one ledger. It is bound to the object, so it never passes on to a later client or part of the same name. */
-record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger) implements KeptTakes {
+/** Reads one ledger in one generation, so it never passes on to a later session, client or part of the same name. */
+record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger, long generation) implements KeptTakes {
     static @Nullable KeptTakes find(Store store, String connector, String port, String client) {
         return store.parts().stream()
                 .filter(part ->
@@ -23,7 +23,12 @@ record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger) im
                                 && end.end().name().equals(port))
                         .flatMap(end -> end.ledgers().stream()
                                 .filter(ledger -> ledger.client().equals(client))
-                                .map(ledger -> new LedgerTakes(store, part, end, ledger))))
+                                .map(ledger -> new LedgerTakes(
+                                        store,
+                                        part,
+                                        end,
+                                        ledger,
+                                        end.generations().of(ledger.lane())))))
                 .findFirst()
                 .orElse(null);
     }
@@ -31,7 +36,10 @@ record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger) im
     @Override
     public boolean exists() {
         long deployment = part.part().deployment();
-        return store.hasPart(deployment) && store.part(deployment).equals(part) && port.holds(ledger);
+        return store.hasPart(deployment)
+                && store.part(deployment).equals(part)
+                && port.holds(ledger)
+                && port.generations().of(ledger.lane()) == generation;
     }
 
     @Override

@@ -42,6 +42,12 @@ public sealed interface Effect {
 
     record ForgetClient(int end, int lane) implements Effect {}
 
+    /** The client's requests count only if they are of this generation. */
+    record Generation(int end, int lane, long generation) implements Effect {}
+
+    /** Remembers a generation for which no ledger stands. {@code key} is a hash, and only the latest keys are kept. */
+    record Tombstone(int end, long key, long generation) implements Effect {}
+
     record Done(int end, int lane, long seq) implements Effect {}
 
     /** Saves a client's requests from {@code firstSeq} to {@code lastSeq}, in place of any that were saved there. */

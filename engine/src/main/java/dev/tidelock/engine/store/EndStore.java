@@ -24,6 +24,9 @@ public final class EndStore {
     /** The first of {@link #ledgers}, which at most ports is the only one. A look-up costs three cache misses. */
     private @Nullable Ledger first;
 
+    /** Null until it is needed, which at a buffer or a cell is never. */
+    private @Nullable StoredGenerations generations;
+
     /** Both ends of a whole buffer are given the same {@code items}. */
     EndStore(int index, End end, Items items, Sharing sharing) {
         this.index = index;
@@ -54,6 +57,18 @@ public final class EndStore {
         return ledger.equals(ledgers.get(ledger.lane()));
     }
 
+    public StoredGenerations generations() {
+        if (generations == null) {
+            generations = new StoredGenerations();
+        }
+        return generations;
+    }
+
+    /** Whether this is a port that has something of its clients to pass on. */
+    public boolean remembersClients() {
+        return !ledgers.isEmpty() || (generations != null && generations.hasTombstones());
+    }
+
     public Items items() {
         return items;
     }
@@ -77,7 +92,12 @@ public final class EndStore {
     /** Gives the effects that rebuild this end, with a buffer's items numbered from {@code firstIndex}. */
     public void describe(long firstIndex, Consumer<Effect> out) {
         switch (end.kind()) {
-            case PUT, TAKE -> ledgers().forEach(ledger -> describe(ledger, out));
+            case PUT, TAKE -> {
+                ledgers().forEach(ledger -> describe(ledger, out));
+                if (generations != null) {
+                    generations.describe(out);
+                }
+            }
             case PUSH, POP -> {
                 out.accept(new Effect.Restart(index, firstIndex));
                 for (long item = items.start(); item < items.end(); item++) {
@@ -103,6 +123,7 @@ public final class EndStore {
 
     void forget(int lane) {
         ledgers.remove(lane);
+        generations().forget(lane);
         first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();
     }
 

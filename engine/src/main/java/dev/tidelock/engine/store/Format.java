@@ -6,11 +6,12 @@ package dev.tidelock.engine.store;
  */
 public final class Format {
     /** The latest that this release reads. A record has the lowest that covers its effects, so older servers can follow. */
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     static final int FIRST_VERSION = 1;
     public static final int PLEDGES_VERSION = 2;
     static final int WAITING_VERSION = 3;
+    static final int GENERATIONS_VERSION = 4;
 
     static final int SELECT = 1;
     static final int INSTALL = 2;
@@ -40,6 +41,10 @@ public final class Format {
     static final int AWAIT = 22;
     static final int WITHDRAW = 23;
     static final int LOCATE = 24;
+
+    // From GENERATIONS_VERSION on.
+    static final int GENERATION = 25;
+    static final int TOMBSTONE = 26;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

@@ -142,6 +142,8 @@ public final class PartStore {
             case Effect.Mark mark -> marks.put(Coordinator.of(mark.round()), mark.round());
             case Effect.AddClient add -> ends.get(add.end()).add(add.lane(), add.name(), add.done());
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
+            case Effect.Generation next -> ends.get(next.end()).generations().set(next);
+            case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Orphan orphan -> orphans.add(orphan);
             case Effect.Locate locate -> locations.put(locate.origin(), locate);

@@ -51,7 +51,9 @@ public final class RecordWriter {
             } else if (effect instanceof Effect.Await
                     || effect instanceof Effect.Withdraw
                     || effect instanceof Effect.Locate) {
-                version = Format.WAITING_VERSION;
+                version = Math.max(version, Format.WAITING_VERSION);
+            } else if (effect instanceof Effect.Generation || effect instanceof Effect.Tombstone) {
+                version = Format.GENERATIONS_VERSION;
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -132,6 +134,8 @@ public final class RecordWriter {
                 numbers(add.done());
             }
             case Effect.ForgetClient forget -> numbers(Format.FORGET_CLIENT, forget.end(), forget.lane());
+            case Effect.Generation next -> numbers(Format.GENERATION, next.end(), next.lane(), next.generation());
+            case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
             case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());
             case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());
             case Effect.Install install -> {

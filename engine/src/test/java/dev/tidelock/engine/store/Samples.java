@@ -54,10 +54,14 @@ final class Samples {
 
     /** A history with every effect that the version has. */
     static List<Effect> effects(int version) {
-        return Stream.of(firstEffects(), pledgeEffects(), waitingEffects())
+        return Stream.of(firstEffects(), pledgeEffects(), waitingEffects(), generationEffects())
                 .limit(version)
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private static List<Effect> generationEffects() {
+        return List.of(new Effect.Generation(IN, 0, Long.MAX_VALUE), new Effect.Tombstone(OUT, Long.MIN_VALUE, -12));
     }
 
     private static List<Effect> waitingEffects() {

@@ -1,6 +1,7 @@
 package dev.tidelock.server.admin;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
@@ -16,10 +17,12 @@ import dev.tidelock.cluster.api.Why;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.security.Grants;
 import dev.tidelock.server.security.Pass;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,47 +38,61 @@ public final class AdminApi implements AutoCloseable {
     public static final int REQUEST_BYTES = 64 << 20;
 
     private static final int CALLS_AT_ONCE = 512;
+    private static final int ID_LENGTH = 64;
 
     private final ClusterAdmin cluster;
     private final Map<String, Method<?>> methods;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Semaphore room = new Semaphore(CALLS_AT_ONCE);
 
-    private record Method<T extends Record>(Class<T> type, BiFunction<T, Grants, Object> body) {
-        ByteString call(ByteString json, Grants grants) {
-            return Json.write(body.apply(AdminJson.read(json, type), grants));
+    private record Method<T extends Record>(Class<T> type, Body<T> body) {
+        Method(Class<T> type, BiFunction<T, Grants, Object> question) {
+            this(type, (request, grants, _) -> question.apply(request, grants));
         }
+
+        ByteString call(ByteString json, Grants grants, ClusterAdmin admin) {
+            return Json.write(body.answer(AdminJson.read(json, type), grants, admin));
+        }
+    }
+
+    private interface Body<T> {
+        Object answer(T request, Grants grants, ClusterAdmin admin);
     }
 
     public AdminApi(ClusterAdmin cluster) {
         this.cluster = cluster;
         methods = Map.ofEntries(
-                Map.entry("deploy", onConnector(Deploy.class, Deploy::name, cluster::deploy)),
-                Map.entry("undeploy", onConnector(Undeploy.class, Undeploy::name, cluster::undeploy)),
-                Map.entry("move", onConnector(Move.class, Move::connector, cluster::move)),
-                Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, cluster::inspect)),
-                Map.entry("describe", onConnector(Describe.class, Describe::connector, cluster::describe)),
+                Map.entry("deploy", onConnector(Deploy.class, Deploy::name, ClusterAdmin::deploy)),
+                Map.entry("undeploy", onConnector(Undeploy.class, Undeploy::name, ClusterAdmin::undeploy)),
+                Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
+                Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),
+                Map.entry("describe", onConnector(Describe.class, Describe::connector, ClusterAdmin::describe)),
                 Map.entry("status", new Method<>(Status.class, this::status)),
                 Map.entry("why", new Method<>(Why.class, this::why)),
-                Map.entry("drain", onCluster(Membership.Drain.class, cluster::drain)),
-                Map.entry("remove", onCluster(Membership.Remove.class, cluster::remove)),
-                Map.entry("recover", onCluster(Membership.Recover.class, cluster::recover)),
+                Map.entry("drain", onCluster(Membership.Drain.class, ClusterAdmin::drain)),
+                Map.entry("remove", onCluster(Membership.Remove.class, ClusterAdmin::remove)),
+                Map.entry("recover", onCluster(Membership.Recover.class, ClusterAdmin::recover)),
                 Map.entry("top", new Method<>(Top.class, this::top)),
-                Map.entry("balancer", onCluster(Balance.class, cluster::balance)));
+                Map.entry("balancer", onCluster(Balance.class, ClusterAdmin::balance)));
     }
 
     public Set<String> methods() {
         return methods.keySet();
     }
 
-    public CompletableFuture<ByteString> call(String name, ByteString json, Pass pass) {
+    /** {@code id} is the same in each repeat of one call, or empty if the caller gives none. */
+    public CompletableFuture<ByteString> call(String name, ByteString json, Pass pass, String id, Receipt receipt) {
         return offThread(() -> {
+            if (id.length() > ID_LENGTH) {
+                throw Failure.BAD_REQUEST.because("a call's id has at most " + ID_LENGTH + " characters");
+            }
+            var call = new AdminCall(id.isEmpty() ? UUID.randomUUID().toString() : id, receipt.arrivedNanos());
             Method<?> method = methods.get(name);
             if (method == null) {
                 throw Failure.NOT_FOUND.because(
                         "there is no such method" + NearNames.suggest(name, methods().stream()));
             }
-            return method.call(json, pass.grants());
+            return method.call(json, pass.grants(), cluster.during(call));
         });
     }
 
@@ -150,19 +167,19 @@ public final class AdminApi implements AutoCloseable {
     }
 
     private static <T extends Record> Method<T> onConnector(
-            Class<T> type, Function<T, String> connector, Function<T, Object> body) {
-        return new Method<>(type, (request, grants) -> {
+            Class<T> type, Function<T, String> connector, BiFunction<ClusterAdmin, T, Object> body) {
+        return new Method<>(type, (request, grants, admin) -> {
             requireAdmin(grants, connector.apply(request));
-            return body.apply(request);
+            return body.apply(admin, request);
         });
     }
 
-    private static <T extends Record> Method<T> onCluster(Class<T> type, Function<T, Object> body) {
-        return new Method<>(type, (request, grants) -> {
+    private static <T extends Record> Method<T> onCluster(Class<T> type, BiFunction<ClusterAdmin, T, Object> body) {
+        return new Method<>(type, (request, grants, admin) -> {
             if (!grants.administersCluster()) {
                 throw Failure.FORBIDDEN.because("only a token with the admin right '*' may change the servers");
             }
-            return body.apply(request);
+            return body.apply(admin, request);
         });
     }
 

@@ -20,6 +20,11 @@ public final class Liveness {
         stopping = true;
     }
 
+    /** For a request that is read now. */
+    public Receipt receipt() {
+        return Receipt.after(clock.unreadNanos());
+    }
+
     public boolean isLive() {
         return !stopping && clock.isCaughtUp();
     }

@@ -56,7 +56,12 @@ final class AdminService extends AdminGrpc.AdminImplBase implements ServerInterc
     public void call(AdminRequest request, StreamObserver<AdminReply> replies) {
         // With a handler set, a reply to a cancelled call is dropped instead of thrown.
         ((ServerCallStreamObserver<AdminReply>) replies).setOnCancelHandler(() -> {});
-        var _ = admin.call(request.getMethod(), request.getJsonBytes(), PASS.get())
+        var _ = admin.call(
+                        request.getMethod(),
+                        request.getJsonBytes(),
+                        PASS.get(),
+                        request.getId(),
+                        network.liveness().receipt())
                 .whenCompleteAsync(
                         (json, thrown) -> {
                             if (thrown == null) {

@@ -12,6 +12,7 @@ import dev.tidelock.server.ports.Batch;
 import dev.tidelock.server.ports.JsonText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ final class PortBody {
             case "value" -> rawValue(parser, body);
             case "valueBase64" ->
                 UnsafeByteOperations.unsafeWrap(requireString(parser, name).getBinaryValue());
-            case "port", "client" -> requireString(parser, name).getText();
+            case "port", "client" -> name(parser, name, body);
             default -> wholeNumber(parser, name);
         };
     }
@@ -91,6 +92,19 @@ final class PortBody {
         int start = (int) parser.currentTokenLocation().getByteOffset();
         parser.skipChildren().finishToken();
         return ByteString.copyFrom(body, start, (int) parser.currentLocation().getByteOffset() - start);
+    }
+
+    /** The parser would read an overlong form as the character that it stands for, and so make two names one. */
+    private static String name(JsonParser parser, String field, byte[] body) throws IOException {
+        if (!rawValue(requireString(parser, field), body).isValidUtf8()) {
+            throw bad("the field '" + field + "' is not UTF-8");
+        }
+        String name = parser.getText();
+        // Logs and other servers get the name as UTF-8, in which all such halves look alike.
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+            throw bad("the " + field + " name has half of a surrogate pair");
+        }
+        return name;
     }
 
     private static JsonParser requireString(JsonParser parser, String name) {

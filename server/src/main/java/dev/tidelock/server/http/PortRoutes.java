@@ -12,6 +12,7 @@ import dev.tidelock.client.proto.Takes;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.Pass;
 import io.netty.util.concurrent.EventExecutor;
@@ -63,7 +64,7 @@ final class PortRoutes {
         return METHODS.keySet();
     }
 
-    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, EventExecutor thread) {
+    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, Receipt receipt, EventExecutor thread) {
         Method method = Objects.requireNonNull(METHODS.get(name));
         var fields = new PortBody(body, method.fields());
         String connector = fields.text("port").split("/", 2)[0];
@@ -73,7 +74,7 @@ final class PortRoutes {
                     "this server holds too many requests for the connector; send it again later");
         }
         try {
-            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, thread));
+            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, receipt, thread));
             var _ = reply.whenComplete((_, _) -> budget.endWait(connector, bytes));
             return reply;
         } catch (RuntimeException e) {
@@ -82,7 +83,7 @@ final class PortRoutes {
         }
     }
 
-    private record Call(Forwarder forwarder, PortBody body, Pass pass, EventExecutor thread) {
+    private record Call(Forwarder forwarder, PortBody body, Pass pass, Receipt receipt, EventExecutor thread) {
         CompletableFuture<Reply> put() {
             boolean opaque = body.has("valueBase64");
             if (opaque && body.has("value")) {
@@ -125,7 +126,8 @@ final class PortRoutes {
                     return CompletableFuture.completedFuture(resumed(opened, Response.getDefaultInstance()));
                 }
                 var recall = Recall.newBuilder().setFirstSeq(first).setCount((int) count);
-                return Cancellable.map(carry(request(false).setRecall(recall)), kept -> resumed(opened, kept));
+                Call next = new Call(forwarder, body, pass, Receipt.now(), thread);
+                return Cancellable.map(next.carry(request(false).setRecall(recall)), kept -> resumed(opened, kept));
             });
         }
 
@@ -148,7 +150,7 @@ final class PortRoutes {
 
         private CompletableFuture<Response> carry(Request.Builder request) {
             long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
-            return forwarder.carry(request.build(), pass.grants(), Duration.ofMillis(timeoutMillis), thread);
+            return forwarder.carry(request.build(), pass.grants(), receipt, Duration.ofMillis(timeoutMillis), thread);
         }
 
         private static Reply reply(Outcome outcome) {

@@ -1,11 +1,15 @@
 package dev.tidelock.server.http;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.AdminJson;
+import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Liveness;
+import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.Gatekeeper;
@@ -18,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Picks what answers a request from its headers, so that one that will be turned down is never held in memory. */
 public final class Routes {
     private static final int SMALL_BODY_BYTES = 64 << 10;
+    private static final long CLOSE_READ_MILLIS = 50;
     private static final Set<HttpMethod> READ = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
 
@@ -33,6 +39,7 @@ public final class Routes {
 
     private final Map<String, Route> routes = new HashMap<>();
     private final Gatekeeper gatekeeper;
+    private final Liveness liveness;
     private final @Nullable BrowserGuard guard;
 
     private record Route(Set<HttpMethod> methods, Function<HttpRequest, Endpoint> endpoint) {}
@@ -41,11 +48,13 @@ public final class Routes {
     public Routes(
             String host,
             Gatekeeper gatekeeper,
+            Liveness liveness,
             Forwarder forwarder,
             AdminApi admin,
             Metrics metrics,
             Supplier<Health> health) {
         this.gatekeeper = gatekeeper;
+        this.liveness = liveness;
         guard = gatekeeper.equals(Gatekeeper.OPEN) ? new BrowserGuard(host) : null;
 
         for (String path : ConsoleFiles.paths()) {
@@ -70,17 +79,19 @@ public final class Routes {
             guarded(
                     "/v1/" + name,
                     POST,
-                    pass -> new Endpoint(
-                            PortRoutes.BODY_BYTES, (body, thread) -> ports.call(name, body, pass, thread)));
+                    pass -> acting(
+                            PortRoutes.BODY_BYTES,
+                            receipt -> (body, thread) -> ports.call(name, body, pass, receipt, thread)));
         }
         for (String name : admin.methods()) {
             Set<HttpMethod> methods = name.equals("status") ? Set.of(HttpMethod.GET, HttpMethod.POST) : POST;
             guarded(
                     "/v1/" + name,
                     methods,
-                    pass -> new Endpoint(
+                    pass -> acting(
                             name.equals("deploy") ? AdminApi.REQUEST_BYTES : SMALL_BODY_BYTES,
-                            (body, _) -> admin.call(name, body, pass).thenApply(json -> Reply.json(200, json))));
+                            receipt -> (body, _) -> admin.call(name, body, pass, "", receipt)
+                                    .thenApply(json -> Reply.json(200, json))));
         }
         guarded(
                 "/v1/trace",
@@ -107,6 +118,20 @@ public final class Routes {
                     path + " takes " + (route.methods().contains(HttpMethod.POST) ? "POST" : "GET"));
         }
         return route.endpoint().apply(request);
+    }
+
+    /** A request that lay unread may have been given up, so the close that would follow it is read first. */
+    private Endpoint acting(int bodyBytes, Function<Receipt, Endpoint.Handler> handlers) {
+        Receipt receipt = liveness.receipt();
+        Endpoint.Handler handler = handlers.apply(receipt);
+        if (!receipt.mayBeLate()) {
+            return new Endpoint(bodyBytes, handler);
+        }
+        return new Endpoint(bodyBytes, (body, thread) -> {
+            var read = new CompletableFuture<ByteString>();
+            var _ = thread.schedule(() -> read.complete(body), CLOSE_READ_MILLIS, TimeUnit.MILLISECONDS);
+            return Cancellable.compose(read, late -> Cancellable.map(handler.answer(late, thread), Reply.class::cast));
+        });
     }
 
     private void open(String path, Supplier<Reply> reply) {

@@ -44,6 +44,7 @@ final class Answers implements Caller {
     private long doneReported;
     private long doneAsked;
     private long doneAwaited;
+    private long generation;
     private long timedSeq;
     private long timedSinceNanos;
 
@@ -73,12 +74,29 @@ final class Answers implements Caller {
     }
 
     @Override
+    public void joined(long current) {
+        generation = current;
+    }
+
+    @Override
+    public void askAgain(long current) {
+        urgentResponse(0)
+                .setError(
+                        Failure.SUPERSEDED
+                                .error("the client has resumed or been erased since the request was sent")
+                                .toBuilder()
+                                .setGeneration(current));
+        failed = true;
+    }
+
+    @Override
     public void opened(Operation operation, long nextSeq, long done) {
         urgentResponse(0)
                 .setOpened(Opened.newBuilder()
                         .setIsPutPort(operation == Operation.PUT)
                         .setNextSeq(nextSeq)
                         .setDone(done)
+                        .setGeneration(generation)
                         .addAllFallbacks(fallbacks));
     }
 

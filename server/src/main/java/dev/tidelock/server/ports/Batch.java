@@ -3,6 +3,7 @@ package dev.tidelock.server.ports;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Takes;
@@ -79,6 +80,10 @@ public final class Batch {
         timed.getPutsBuilderList().forEach(run -> run.setTimeoutMs(millis).setWaitedMs(waitedMillis));
         timed.getTakesBuilderList().forEach(run -> run.setTimeoutMs(millis).setWaitedMs(waitedMillis));
         return new Batch(timed.build(), this);
+    }
+
+    Batch withOpen(Open open) {
+        return new Batch(request.toBuilder().setOpen(open).build(), this);
     }
 
     public Request request() {

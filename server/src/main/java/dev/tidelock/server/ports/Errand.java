@@ -1,8 +1,10 @@
 package dev.tidelock.server.ports;
 
+import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import io.netty.util.concurrent.EventExecutor;
@@ -20,18 +22,26 @@ final class Errand {
     private static final long FIRST_PAUSE_MILLIS = 5;
     private static final long LONGEST_PAUSE_MILLIS = 100;
 
+    /** A leader judges a request by its age when it was sent. If the answer took longer than this, it is asked again. */
+    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final Duration WITHDRAWAL_PATIENCE = Duration.ofMillis(Integer.MAX_VALUE);
+
     private final Forwarder forwarder;
     private final Ports ports;
-    private final Commission commission;
     private final Duration timeout;
     private final long deadlineNanos;
     private final EventExecutor thread;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
 
+    private Commission commission;
     private @Nullable CompletableFuture<Response> attempt;
     private Runnable stopWatching = () -> {};
     private int attemptsEnded;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
+    private long sentNanos;
+    private long offeredGeneration;
+    private boolean generationIsFixed;
     private boolean everSent;
     private boolean mayHaveHappened;
     private String obstacle = "the catalog did not answer";
@@ -60,11 +70,11 @@ final class Errand {
 
     /**
      * Takes back what an earlier try may have saved. Ending a try does not: the leader cannot tell that from this
-     * server's failure, and may not be the last one. It gets the whole timeout, as the request does at a new leader.
+     * server's failure, and may not be the last one. It outlasts any outage, since the request's time starts afresh.
      */
     void withdraw() {
         if (everSent && commission.hasOperation()) {
-            var _ = new Errand(forwarder, ports, commission.withdrawal(), timeout, thread).start();
+            var _ = new Errand(forwarder, ports, commission.withdrawal(), WITHDRAWAL_PATIENCE, thread).start();
         }
     }
 
@@ -93,6 +103,7 @@ final class Errand {
         }
         obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
         long remaining = remainingNanos();
+        sentNanos = System.nanoTime();
         CompletableFuture<Response> sent = forwarder.ask(
                 leader,
                 route,
@@ -116,37 +127,75 @@ final class Errand {
     private void followSuccessor(int attemptNumber) {
         if (attemptNumber == attemptsEnded) {
             endAttempt();
-            mayHaveHappened = true;
+            noteUnanswered();
             locate();
         }
     }
 
     private void heard(int shard, @Nullable Response response) {
         if (response == null || response.hasRedirect() || response.equals(Exchange.NOT_HERE)) {
-            mayHaveHappened |= !Exchange.NOT_HERE.equals(response);
+            if (!Exchange.NOT_HERE.equals(response)) {
+                noteUnanswered();
+            }
             ports.doubt(shard);
             if (response != null) {
                 ports.doubtRoutes();
             }
             retry(obstacle);
+        } else if (response.getError().getGeneration() != Opening.ANY_GENERATION) {
+            askAgain(response.getError());
         } else if (response.hasError()) {
             ApiException error = Failure.exception(response.getError());
-            mayHaveHappened |= response.hasOpened() && error.failure() == Failure.NOT_FOUND;
+            // A round may hold the operation of a session that is ended.
+            if (response.hasOpened() && error.failure() == Failure.NOT_FOUND) {
+                noteUnanswered();
+            }
             failed(error);
         } else if (response.getNotCompletedCount() == 1
                 && response.getNotCompleted(0).hasRejected()) {
             failed(Failure.exception(response.getNotCompleted(0).getRejected()));
         } else {
+            if (!commission.withdraws()) {
+                forwarder
+                        .generations()
+                        .learn(commission.client(), response.getOpened().getGeneration());
+            }
             result.complete(response);
         }
+    }
+
+    /** A try that showed a generation may have been accepted, so the request belongs to that one from now on. */
+    private void noteUnanswered() {
+        mayHaveHappened = true;
+        generationIsFixed |= commission.client().generation() != Opening.ANY_GENERATION;
+    }
+
+    private void askAgain(Error offer) {
+        if (generationIsFixed) {
+            failed(Failure.exception(offer));
+            return;
+        }
+        if (offer.getGeneration() == offeredGeneration || System.nanoTime() - sentNanos < PROMPT_NANOS) {
+            commission = commission.inGeneration(offer.getGeneration());
+            generationIsFixed = true;
+        }
+        offeredGeneration = offer.getGeneration();
+        locate();
     }
 
     private void failed(ApiException error) {
         switch (error.failure()) {
             case UNAVAILABLE -> retry(error.getMessage());
-            case SUPERSEDED -> result.completeExceptionally(Failure.UNAVAILABLE.because(error.getMessage()));
+            case SUPERSEDED -> {
+                forwarder.generations().forget(commission.client());
+                result.completeExceptionally(Failure.UNAVAILABLE.because(error.getMessage()));
+            }
+            case FORGOTTEN -> {
+                forwarder.generations().forget(commission.client());
+                result.completeExceptionally(error);
+            }
             // These say that nothing was done, which an earlier try may have made untrue.
-            case NOT_FOUND, TOO_MANY ->
+            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN ->
                 result.completeExceptionally(mayHaveHappened ? Failure.UNAVAILABLE.because(error.getMessage()) : error);
             default -> result.completeExceptionally(error);
         }

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.Service;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
+import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.security.Grants;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class Forwarder {
     private final String self;
     private final Network network;
     private final Service service;
+    private final KnownGenerations generations = new KnownGenerations();
 
     public Forwarder(Ports ports, Member member, Network network) {
         this.ports = ports;
@@ -37,13 +39,18 @@ public final class Forwarder {
      * <p>The result answers each operation. It fails with {@link Failure#UNAVAILABLE} if the outcome is unknown
      * shortly after the timeout, and with any other failure only if the request changed nothing.
      */
-    public CompletableFuture<Response> carry(Request request, Grants grants, Duration timeout, EventExecutor thread) {
+    public CompletableFuture<Response> carry(
+            Request request, Grants grants, Receipt receipt, Duration timeout, EventExecutor thread) {
         PortClient client = PortClient.admit(request.getOpen(), grants);
         var batch = new Batch(request, client);
         if (!batch.rejected().isEmpty()) {
             throw Failure.exception(batch.rejected().getFirst().getRejected());
         }
-        var errand = new Errand(this, ports, Commission.of(client, batch), timeout, thread);
+        Commission commission = Commission.of(client, batch, receipt.arrivedNanos());
+        if (!client.resume()) {
+            commission = commission.inGeneration(generations.before(receipt, client));
+        }
+        var errand = new Errand(this, ports, commission, timeout, thread);
         CompletableFuture<Response> result = errand.start();
         var _ = result.whenComplete((_, _) -> {
             if (result.isCancelled() && network.liveness().isLive()) {
@@ -51,6 +58,10 @@ public final class Forwarder {
             }
         });
         return result;
+    }
+
+    KnownGenerations generations() {
+        return generations;
     }
 
     /** One try at one server. */

@@ -3,13 +3,21 @@ package dev.tidelock.server.ports;
 import com.google.common.base.CharMatcher;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.security.Grants;
 
 /** One client on one port, with names that have been checked, and what its token lets it do there. */
 public record PortClient(
-        String connector, String port, String client, boolean resume, Grants grants, boolean mayPut, boolean mayTake) {
+        String connector,
+        String port,
+        String client,
+        boolean resume,
+        long generation,
+        Grants grants,
+        boolean mayPut,
+        boolean mayTake) {
     static final int PORT_LENGTH = 512;
     static final int CLIENT_LENGTH = 256;
 
@@ -21,6 +29,9 @@ public record PortClient(
         String address = open.getPort();
         requireName("port", address, PORT_LENGTH);
         requireName("client", open.getClient(), CLIENT_LENGTH);
+        if (open.getResume() && (open.getGeneration() < 0 || open.getGeneration() == Opening.FIRST_GENERATION)) {
+            throw Failure.BAD_REQUEST.because("a new generation must be from 2 to " + Long.MAX_VALUE);
+        }
         int slash = address.indexOf('/');
         if (slash <= 0 || slash == address.length() - 1) {
             throw Failure.BAD_REQUEST.because("the port '" + address + "' is not of the form CONNECTOR/PORT");
@@ -39,6 +50,7 @@ public record PortClient(
                 address.substring(slash + 1),
                 open.getClient(),
                 open.getResume(),
+                open.getGeneration(),
                 grants,
                 mayPut,
                 mayTake);

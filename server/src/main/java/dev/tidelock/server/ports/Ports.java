@@ -12,6 +12,7 @@ import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -77,12 +78,19 @@ public final class Ports {
      * @param thread the one thread that uses the session and hears its responses; it is the caller's
      */
     public @Nullable ShardSession open(PortClient client, Route route, Executor thread, Consumer<Response> listener) {
+        return open(client, OptionalLong.empty(), route, thread, listener);
+    }
+
+    /** For a single request that reached the cluster at that time. */
+    @Nullable
+    ShardSession open(
+            PortClient client, OptionalLong arrivedNanos, Route route, Executor thread, Consumer<Response> listener) {
         Leadership leadership = member.leadership(route.shard());
         if (leadership == null) {
             return null;
         }
         var session = new ShardSession(this, client, route, leadership, thread, listener);
-        session.open();
+        session.open(arrivedNanos);
         return session;
     }
 

@@ -5,9 +5,12 @@ import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
+import io.netty.util.concurrent.Ticker;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +56,17 @@ public final class ShardSession {
     }
 
     // A task that the shard does not take needs no handling anywhere here: the term has ended, and onEnd says so.
-    void open() {
+    void open(OptionalLong arrivedNanos) {
+        // An engine's clock is that of the server's loop.
+        long offsetNanos = Ticker.systemTicker().nanoTime() - System.nanoTime();
+        var opening = new Opening(
+                client.resume(),
+                client.generation(),
+                arrivedNanos.stream().map(nanos -> nanos + offsetNanos).findAny());
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(
                 0,
-                engine -> session =
-                        engine.open(client.connector(), client.port(), client.client(), client.resume(), answers));
+                engine -> session = engine.open(client.connector(), client.port(), client.client(), opening, answers));
     }
 
     /** Passes on news of a likely successor, which only a session that lasts has a use for. */

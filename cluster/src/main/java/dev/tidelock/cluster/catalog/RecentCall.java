@@ -1,0 +1,46 @@
+package dev.tidelock.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.rpc.Codec;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the latest calls that asked the catalog for a change. They take turns in a fixed number of its settings.
+ *
+ * @param number counts the calls, from 0
+ * @param version of the catalog when it began
+ * @param subject what it changes
+ * @param refusal if it ended with nothing changed
+ */
+public record RecentCall(
+        long number,
+        long version,
+        String id,
+        String subject,
+        @Nullable Refusal refusal) {
+    public static final int KEPT = 256;
+    private static final String PREFIX = "call.";
+
+    /** What its caller was told. */
+    public record Refusal(ClusterException.Kind kind, String message) {}
+
+    /** The oldest first. */
+    public static List<RecentCall> in(Catalog catalog) {
+        return catalog.settings().rows().entrySet().stream()
+                .filter(row -> row.getKey().startsWith(PREFIX))
+                .map(row -> Codec.read(ByteString.copyFromUtf8(row.getValue().value()), RecentCall.class))
+                .sorted(Comparator.comparingLong(RecentCall::number))
+                .toList();
+    }
+
+    public RecentCall refused(Refusal how) {
+        return new RecentCall(number, version, id, subject, how);
+    }
+
+    String key() {
+        return PREFIX + number % KEPT;
+    }
+}

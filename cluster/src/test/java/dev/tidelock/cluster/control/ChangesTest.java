@@ -1,0 +1,114 @@
+package dev.tidelock.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.RecentCall;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class ChangesTest {
+    private Catalog catalog = Catalogs.crowd(2);
+    private Changes changes = new Changes(this::update);
+
+    @Test
+    void aRepeatGoesOnUntilALaterCallHasTheSameSubject() {
+        assertThat(answer("first", "s0", this::act)).isEqualTo("acted");
+        answer("elsewhere", "s1", this::act);
+        failOver();
+        assertThat(answer("first", "s0", this::act)).isEqualTo("acted");
+
+        answer("second", "s0", this::act);
+        failOver();
+
+        assertThat(answer("first", "s0", this::act)).isEqualTo("UNAVAILABLE");
+    }
+
+    @Test
+    void aCallThatWasRefusedStaysRefused() {
+        assertThat(answer("first", "s0", this::refuse)).isEqualTo("REFUSED");
+        assertThat(answer("first", "s0", this::act)).isEqualTo("REFUSED");
+        failOver();
+
+        assertThat(answer("first", "s0", this::act)).isEqualTo("REFUSED");
+        assertThat(answer("second", "s0", this::act)).isEqualTo("acted");
+    }
+
+    @Test
+    void anUnknownCallThatIsOlderThanTheLastDoesNothing() {
+        answer("repeat", "s0", this::act);
+
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNAVAILABLE");
+        assertThat(answer("held elsewhere", Duration.ofHours(1), "s1", this::act))
+                .isEqualTo("acted");
+        failOver();
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNAVAILABLE");
+    }
+
+    @Test
+    void aRefusalAfterATryThatChangedTheSubjectIsUnknown() {
+        Supplier<String> lost = () -> {
+            throw Waiting.unavailable("the catalog changed leader");
+        };
+        answer("idle", "s1", lost);
+        answer("active", "s0", () -> {
+            update(edit -> edit.put(
+                    new Enrolment(new Server("s0", "a", "m", "", "", "", 0.1), Enrolment.State.REMOVED, "0.2.0")));
+            return lost.get();
+        });
+        failOver();
+
+        assertThat(answer("active", "s0", this::refuse)).isEqualTo("UNAVAILABLE");
+        assertThat(answer("idle", "s1", this::refuse)).isEqualTo("REFUSED");
+    }
+
+    @Test
+    void theCatalogKeepsOnlyTheLatestCalls() {
+        for (int call = 0; call < 2 * RecentCall.KEPT; call++) {
+            answer("call " + call, "s0", this::act);
+        }
+
+        assertThat(RecentCall.in(catalog))
+                .hasSize(RecentCall.KEPT)
+                .first()
+                .matches(call -> call.number() == RecentCall.KEPT);
+    }
+
+    private Object answer(String id, String server, Supplier<String> work) {
+        return answer(id, Duration.ZERO, server, work);
+    }
+
+    private Object answer(String id, Duration age, String server, Supplier<String> work) {
+        try {
+            return changes.answer(
+                    new Changes.Copy(id, age.toNanos(), ByteString.EMPTY), Changes.Subject.server(server), work);
+        } catch (ClusterException e) {
+            return e.kind().name();
+        }
+    }
+
+    private String act() {
+        return "acted";
+    }
+
+    private String refuse() {
+        throw new ClusterException(ClusterException.Kind.REFUSED, "no");
+    }
+
+    private void failOver() {
+        changes = new Changes(this::update);
+    }
+
+    private void update(Consumer<Edit> change) {
+        catalog = Catalogs.edited(catalog, change);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tidelock.engine;
+
+import java.util.OptionalLong;
+
+/**
+ * How a session stands to the others of its name. Each resume, and each erasure, begins a <i>generation</i> of the name
+ * and ends the sessions of earlier ones for good. Generations are told apart, and have no order.
+ *
+ * @param resume whether the client has restarted: its other sessions on the port are ended, its saved requests are
+ *     withdrawn, and {@code opened} waits until none of its operations is in doubt
+ * @param generation with {@code resume}, the one to begin, which is the same in each attempt; otherwise the one to go
+ *     on in; or {@link #ANY_GENERATION}
+ * @param arrivedNanos for a single request, whose client knows no generation: when it reached the cluster, on the
+ *     turns' clock. If its generation is not the name's, it is {@linkplain Caller#askAgain asked for again}, unless it is
+ *     older than the name's.
+ */
+public record Opening(boolean resume, long generation, OptionalLong arrivedNanos) {
+    public static final long ANY_GENERATION = 0;
+
+    /** Of a name that has been neither resumed nor erased. */
+    public static final long FIRST_GENERATION = 1;
+
+    public Opening(boolean resume, long generation) {
+        this(resume, generation, OptionalLong.empty());
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tidelock.engine.port;
+
+import static dev.tidelock.engine.Opening.ANY_GENERATION;
+import static dev.tidelock.engine.Opening.FIRST_GENERATION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.StoredGenerations;
+import dev.tidelock.engine.turn.Context;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps out of one port what was sent before its client resumed or was erased. A stream shows its generation. A single
+ * request shows the last that its server heard of, and is otherwise judged by its age.
+ *
+ * <p>An erasure begins a negative generation. A tombstone keeps the generation of a name that has no ledger, and another
+ * keeps each that was replaced, so that a late attempt to begin it fails.
+ */
+final class Generations {
+    /** No clock spans leaders. A request may wait so long for a failover and still pass for newer than a resume. */
+    private static final long FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final PortEnd port;
+    private final Context context;
+    private final StoredGenerations stored;
+    private final long startedNanos;
+
+    /** When each generation began that did so here, for as long as it is stored as a name's. */
+    private final Map<Long, Long> beganNanos = new HashMap<>(0);
+
+    /** The latest of those times that went with its tombstone. */
+    private long lostNanos = Long.MIN_VALUE;
+
+    Generations(PortEnd port) {
+        this.port = port;
+        this.context = port.region.context;
+        this.stored = port.store.generations();
+        this.startedNanos = context.nowNanos;
+    }
+
+    /** Whether the session may open. If not, it has been ended. */
+    boolean admit(PortSession session, String client, Opening opening) {
+        long current = of(client);
+        long shown = opening.generation();
+        boolean single = opening.arrivedNanos().isPresent();
+        long arrivedNanos = opening.arrivedNanos().orElse(Long.MAX_VALUE);
+        boolean stale;
+        if (current == FIRST_GENERATION) {
+            stale = arrivedNanos < lostNanos && port.existingLane(client) == null;
+        } else if (shown == current) {
+            stale = false;
+        } else if (single) {
+            stale = arrivedNanos < began(current);
+        } else {
+            stale = !opening.resume() && shown != ANY_GENERATION;
+        }
+        if (stale || (opening.resume() && shown != ANY_GENERATION && stored.tombstone(key(client, shown)) != null)) {
+            boolean erased = current < 0 && !single;
+            session.fail(erased ? Problem.FORGOTTEN : Problem.SUPERSEDED, reason(current));
+            return false;
+        }
+        if (single && !opening.resume() && shown != current) {
+            session.askAgain(current, current == FIRST_GENERATION);
+            return false;
+        }
+        return true;
+    }
+
+    /** Gives an admitted session's lane its generation. Returns whether that ends the lane's other sessions. */
+    boolean enter(ClientLane lane, Opening opening) {
+        long current = of(lane.ledger.client());
+        long shown = opening.generation();
+        if (opening.resume() && shown != current) {
+            begin(lane, shown == ANY_GENERATION ? unique() : shown);
+            return true;
+        }
+        // Where the tombstone has gone, the first session to come back says what it was.
+        set(lane, current == FIRST_GENERATION && shown != ANY_GENERATION ? shown : current);
+        return false;
+    }
+
+    long of(ClientLane lane) {
+        return stored.of(lane.id);
+    }
+
+    /** The client is about to be erased at its own wish. */
+    void end(ClientLane lane) {
+        begin(lane, -unique());
+    }
+
+    /** The lane is about to go. */
+    void keep(ClientLane lane) {
+        if (of(lane) != FIRST_GENERATION) {
+            bury(key(lane.ledger.client(), ANY_GENERATION), of(lane));
+        }
+    }
+
+    private long of(String client) {
+        ClientLane lane = port.existingLane(client);
+        if (lane != null && (of(lane) != FIRST_GENERATION || lane.position() > 1)) {
+            return of(lane);
+        }
+        Effect.Tombstone tombstone = stored.tombstone(key(client, ANY_GENERATION));
+        return tombstone == null ? FIRST_GENERATION : tombstone.generation();
+    }
+
+    private long began(long generation) {
+        return beganNanos.getOrDefault(generation, generation < 0 ? startedNanos : startedNanos - FAILOVER_NANOS);
+    }
+
+    /** The time is known only in the turn. Until then, whatever has arrived is older. */
+    private void begin(ClientLane lane, long generation) {
+        String client = lane.ledger.client();
+        long replaced = of(client);
+        if (replaced > FIRST_GENERATION) {
+            bury(key(client, replaced), FIRST_GENERATION);
+        }
+        beganNanos.remove(replaced);
+        set(lane, generation);
+        beganNanos.put(generation, Long.MAX_VALUE);
+        context.timers.after(0, () -> beganNanos.replace(generation, context.nowNanos));
+    }
+
+    private void set(ClientLane lane, long generation) {
+        if (generation != of(lane)) {
+            lane.part.write(new Effect.Generation(port.store.index(), lane.id, generation));
+        }
+    }
+
+    private void bury(long key, long generation) {
+        Effect.Tombstone displaced = stored.displacedBy(key);
+        if (displaced != null && displaced.key() != key && !stored.isOfLedger(displaced.generation())) {
+            Long began = beganNanos.remove(displaced.generation());
+            lostNanos = began == null ? lostNanos : Math.max(lostNanos, Math.min(began, context.nowNanos));
+        }
+        port.region.part.write(new Effect.Tombstone(port.store.index(), key, generation));
+    }
+
+    private long unique() {
+        return context.journal.newStepId(false);
+    }
+
+    private static long key(String client, long generation) {
+        return Hashing.farmHashFingerprint64()
+                .newHasher()
+                .putLong(generation)
+                .putString(client, UTF_8)
+                .hash()
+                .asLong();
+    }
+
+    private static String reason(long current) {
+        return current < 0
+                ? "the client has been erased"
+                : current == FIRST_GENERATION
+                        ? "the client may have been erased since the request was sent"
+                        : "the client has resumed on another connection";
+    }
+}

@@ -1,0 +1,217 @@
+package dev.tidelock.engine;
+
+import static dev.tidelock.engine.Opening.ANY_GENERATION;
+import static dev.tidelock.engine.Opening.FIRST_GENERATION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.engine.store.StoredGenerations;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What was sent before a resume or an erasure does not act after it. The connector is one lossy channel. */
+class GenerationsTest {
+    private static final long OLD = 70;
+    private static final long NEW = 50;
+
+    private final ShardState state = CommittedState.empty(1);
+    private long term = 1;
+    private long nowNanos;
+    private Engine engine = state.lead(term, nowNanos);
+
+    GenerationsTest() {
+        List<End> ends =
+                List.of(new End(End.Kind.PUT, "in", 0, false, null), new End(End.Kind.TAKE, "out", 0, true, null));
+        Fragment fragment = new Fragment(0, 1, 0, List.of("in"), List.of(), ends, List.of());
+        engine.admin().install(new Part("c", 1, 1, List.of(fragment), List.of(), List.of("out")), List.of(), () -> {});
+        run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplacedSessionCannotComeBackAfterAFailover(boolean settles) {
+        Client old = open(new Opening(true, OLD));
+        if (settles) {
+            old.put(1);
+        }
+        failOver();
+        open(new Opening(true, NEW));
+        failOver();
+
+        assertThat(open(new Opening(false, OLD)).state).isEqualTo("SUPERSEDED");
+        assertThat(open(new Opening(false, NEW)).state).isEqualTo("open");
+    }
+
+    @Test
+    void aSessionThatNeverResumedIsReplacedToo() {
+        long generation = open(new Opening(false, ANY_GENERATION)).generation;
+        failOver();
+        assertThat(open(new Opening(false, generation)).state).isEqualTo("open");
+        failOver();
+        open(new Opening(true, ANY_GENERATION));
+
+        assertThat(open(new Opening(false, generation)).state).isEqualTo("SUPERSEDED");
+    }
+
+    @Test
+    void aSecondAttemptToResumeDoesNotEndTheFirst() {
+        Client first = open(new Opening(true, OLD));
+
+        assertThat(open(new Opening(true, OLD)).state).isEqualTo("open");
+        assertThat(first.state).isEqualTo("open");
+    }
+
+    @Test
+    void aLateAttemptToResumeDoesNotEndTheReplacement() {
+        open(new Opening(true, OLD));
+        Client replacement = open(new Opening(true, NEW));
+
+        assertThat(open(new Opening(true, OLD)).state).isEqualTo("SUPERSEDED");
+        assertThat(replacement.state).isEqualTo("open");
+    }
+
+    @Test
+    void aSingleRequestIsJudgedByItsAgeUnlessItShowsTheGeneration() {
+        long before = nowNanos;
+        open(new Opening(true, NEW));
+
+        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(single(ANY_GENERATION, nowNanos).state).isEqualTo("again " + NEW);
+        assertThat(single(NEW, nowNanos).state).isEqualTo("open");
+        assertThat(open(new Opening(true, OLD, OptionalLong.of(before))).state).isEqualTo("SUPERSEDED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anErasedNameKeepsOutWhatCameBeforeAndThenStartsAnew(boolean failsOver) {
+        long before = nowNanos;
+        Client once = open(new Opening(false, ANY_GENERATION));
+        once.put(1);
+        once.session.forget();
+        run();
+        if (failsOver) {
+            failOver();
+        }
+
+        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(open(new Opening(false, once.generation)).state).isEqualTo("FORGOTTEN");
+        assertThat(open(new Opening(false, ANY_GENERATION)).nextSeq).isEqualTo(1);
+    }
+
+    @Test
+    void aLateRequestIsKeptOutEvenWhenItsTombstoneHasGone() {
+        long before = nowNanos;
+        open(new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        for (int other = 0; other < StoredGenerations.TOMBSTONES; other++) {
+            new Client("other-" + other, new Opening(false, ANY_GENERATION)).session.forget();
+        }
+        run();
+
+        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
+    }
+
+    @Test
+    void aFeedEndsWithItsGeneration() {
+        engine.open("c", "out", "reader", new Opening(true, OLD), open(new Opening(false, ANY_GENERATION)));
+        run();
+        KeptTakes feed = state.takes("c", "out", "reader");
+        assertThat(feed).matches(KeptTakes::exists);
+
+        engine.open("c", "out", "reader", new Opening(true, NEW), open(new Opening(false, ANY_GENERATION)));
+        run();
+
+        assertThat(feed).matches(ended -> !ended.exists());
+    }
+
+    private Client single(long generation, long arrivedNanos) {
+        return open(new Opening(false, generation, OptionalLong.of(arrivedNanos)));
+    }
+
+    private Client open(Opening opening) {
+        Client client = new Client("crane", opening);
+        run();
+        return client;
+    }
+
+    private void failOver() {
+        engine = state.lead(++term, nowNanos);
+        run();
+    }
+
+    private void run() {
+        for (int millis = 0; millis < 50; millis++) {
+            nowNanos += 1_000_000;
+            Turn turn = engine.turn(nowNanos);
+            ByteString record = turn.record();
+            if (record != null) {
+                state.apply(record);
+                turn.onCommit();
+            }
+        }
+    }
+
+    private final class Client implements Caller {
+        final Session session;
+        String state = "silent";
+        long generation;
+        long nextSeq;
+
+        Client(String name, Opening opening) {
+            session = engine.open("c", "in", name, opening, this);
+        }
+
+        void put(long seq) {
+            session.put(seq, Value.NULL, Session.NO_TIMEOUT);
+            run();
+        }
+
+        @Override
+        public void joined(long current) {
+            generation = current;
+        }
+
+        @Override
+        public void askAgain(long current) {
+            state = "again " + current;
+        }
+
+        @Override
+        public void opened(Operation operation, long next, long done) {
+            state = "open";
+            nextSeq = next;
+        }
+
+        @Override
+        public void failed(Problem problem, String message) {
+            state = problem.name();
+        }
+
+        @Override
+        public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {}
+
+        @Override
+        public void refused(long seq, String reason) {}
+
+        @Override
+        public void unknown(long seq, String reason) {}
+
+        @Override
+        public void rejected(long seq, Problem problem, String message) {}
+
+        @Override
+        public void doneSaved(long seq) {}
+    }
+}
