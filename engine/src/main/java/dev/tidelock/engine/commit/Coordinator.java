@@ -49,7 +49,6 @@ public final class Coordinator {
     private final Relay relay;
     private final Decisions decisions;
     private final EarlyVotes earlyVotes;
-    private final Lease lease = new Lease();
     private final Map<Long, Round> undecided = new LinkedHashMap<>();
 
     /** Rounds that fell short. Their mirrors stay broken until the fragment has let go too, and offered afresh. */
@@ -208,7 +207,7 @@ public final class Coordinator {
     }
 
     private Round open() {
-        Round round = new Round(context.newRound(region.id, region.part.self), context.nowNanos, lease.nanos());
+        Round round = new Round(context.newRound(region.id, region.part.self), context.nowNanos);
         undecided.put(round.id.number(), round);
         opened.add(round);
         context.count(Counter.ROUNDS);
@@ -237,12 +236,8 @@ public final class Coordinator {
         holdsInFlight -= round.holds.size();
         bytesInFlight -= round.bytes;
         releaseRoom(round);
-        if (round.prefix > 0) {
-            lease.roundTook(context.nowNanos - round.startNanos);
-        }
-        if (round.prefixWithinLease(context.nowNanos) < round.prefix) {
+        if (round.endLease(context.nowNanos)) {
             context.count(Counter.LAPSED_ROUNDS);
-            round.prefix = round.prefixWithinLease(context.nowNanos);
         }
         int committedHolds = commitSteps(round);
         decisions.announce(

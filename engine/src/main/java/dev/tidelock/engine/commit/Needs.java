@@ -5,7 +5,6 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
-import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
@@ -38,8 +37,6 @@ final class Needs {
         if (hold == null) {
             end.contentUnreported = true;
             region.report(end);
-        } else if (hold.role() == Hold.Role.REASON && end instanceof PortEnd port) {
-            port.relyOnAbsence(need.getLeaseNanos());
         }
         return hold;
     }

@@ -8,7 +8,6 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.port.ClientLane;
-import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -123,9 +122,6 @@ final class Participant {
             Lane lane = held.reason() ? null : end.lane(use.lane());
             if (lane instanceof ClientLane client) {
                 client.inherit(held.index(), use.fingerprint());
-            }
-            if (held.reason() && end instanceof PortEnd port) {
-                port.relyOnAbsence(Lease.LONGEST_NANOS);
             }
             // A gap means that a round before this one was aborted, and so will this one be.
             end.broken |= lane != null && lane.cursor != held.index();

@@ -2,10 +2,10 @@ package dev.tidelock.engine.commit;
 
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.Lease;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.link.Wire;
-import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A run of steps that this shard is to decide. It is open for more steps until the end of the turn. */
@@ -35,7 +36,9 @@ public final class Round {
 
     final RoundId id;
     final long startNanos;
-    private final long leaseNanos;
+
+    /** The longest of its participants' leases, as they were when it closed. */
+    private long leaseNanos = Lease.SHORTEST_NANOS;
 
     /** The first step that may rely on the absence of a request, and so on the {@link Lease}. */
     private int firstLeasedStep = WHOLE;
@@ -73,9 +76,8 @@ public final class Round {
     private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
     private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
 
-    Round(RoundId id, long startNanos, long leaseNanos) {
+    Round(RoundId id, long startNanos) {
         this.id = id;
-        this.leaseNanos = leaseNanos;
         this.startNanos = startNanos;
     }
 
@@ -95,9 +97,15 @@ public final class Round {
         return prefix < steps;
     }
 
-    /** How many of its steps could be committed at that time, for all that the lease says. */
-    int prefixWithinLease(long nowNanos) {
-        return nowNanos - startNanos > leaseNanos ? firstLeasedStep : WHOLE;
+    /** Gives up the steps that rely on an absence if the lease has run out. Returns whether there were any. */
+    boolean endLease(long nowNanos) {
+        if (firstLeasedStep >= prefix) {
+            return false;
+        }
+        boolean lapsed = nowNanos - startNanos > leaseNanos;
+        leases().forEach(lease -> lease.roundEnded(startNanos, nowNanos, lapsed));
+        prefix = lapsed ? firstLeasedStep : prefix;
+        return lapsed;
     }
 
     /** A step is judged on the state before it, and may both use an end and rely on it. */
@@ -110,9 +118,6 @@ public final class Round {
         LiveEnd end = hold.end();
         if (mayRelyOnAbsence(hold)) {
             firstLeasedStep = Math.min(firstLeasedStep, hold.step());
-            if (end instanceof PortEnd port) {
-                port.relyOnAbsence(leaseNanos);
-            }
         }
         if (!end.piece.isOwn()) {
             shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
@@ -134,6 +139,9 @@ public final class Round {
         if (!expectedRoom.isEmpty()) {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
         }
+        if (firstLeasedStep != WHOLE) {
+            leases().forEach(lease -> leaseNanos = Math.max(leaseNanos, lease.nanos(startNanos)));
+        }
         yetToVote.addAll(shares.keySet());
         Messages.Prepare.Builder prepare =
                 Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
@@ -144,6 +152,12 @@ public final class Round {
         shares.values().forEach(Messages.Needs.Builder::clear);
         cargo.clear();
         return prepare.setRound(Wire.round(id)).build();
+    }
+
+    /** A round without participants waits only for its predecessors, and has the lease of its own fragment. */
+    private Stream<Lease> leases() {
+        Stream<Piece> pieces = shares.isEmpty() ? Stream.of(holds.getFirst().end().piece) : shares.keySet().stream();
+        return pieces.map(piece -> piece.votes.lease);
     }
 
     /** Whether another fragment's lossy port has a take is settled only there. */
@@ -159,8 +173,7 @@ public final class Round {
                 .setStep(hold.step())
                 .setStepId(hold.stepId())
                 .setEnd(end.index)
-                .setAfter(end.lastRound)
-                .setLeaseNanos(mayRelyOnAbsence(hold) ? leaseNanos : 0);
+                .setAfter(end.lastRound);
         Lane lane = hold.lane();
         if (lane != null) {
             need.setLane(lane.id).setIndex(hold.index());

@@ -122,7 +122,7 @@ public final class ClientLane extends Lane {
     /** Lets a request wait that {@link Admission} has let through. */
     void admit(PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
         if (durable != null) {
-            durable.beforeAsking(session, seq);
+            durable.beforeAsking(seq);
         }
         waiting.add(session, seq, value);
         session.noteWaiting(seq);

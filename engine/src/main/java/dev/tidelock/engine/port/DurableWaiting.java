@@ -1,6 +1,5 @@
 package dev.tidelock.engine.port;
 
-import com.google.common.collect.Maps;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
@@ -8,9 +7,6 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Changes are written when the turn has fired, so a request that is served at once costs nothing. That is before the
  * record is cut, so no step that relies on a withdrawal is ever saved without it.
- *
- * <p>A request counts once it is saved. So one that arrives while a round relies on its absence is <i>deferred</i>: it
- * can be served, but is saved only when that round is over or may no longer commit.
  */
 final class DurableWaiting {
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final long DEFERRED_LOOK_MILLIS = 10;
 
     private final ClientLane lane;
     private final Ledger ledger;
@@ -39,11 +31,6 @@ final class DurableWaiting {
 
     private long pastChanged;
 
-    /** By seq, the time until which a request is deferred. */
-    private final Map<Long, Long> deferred = new LinkedHashMap<>(0);
-
-    private final Chore watchDeferred;
-
     private Timers.@Nullable Timer lease;
 
     /** Whether a request without a timeout may be waiting. */
@@ -54,7 +41,6 @@ final class DurableWaiting {
         this.ledger = lane.ledger;
         this.context = lane.part.context;
         this.save = new Chore(context.sweeping::add, this::saveChanges);
-        this.watchDeferred = new Chore(context.timers.afterMillis(DEFERRED_LOOK_MILLIS), this::watchDeferred);
     }
 
     /** Lets the saved requests wait again. Nothing says how long they have waited, so their time starts afresh. */
@@ -74,33 +60,15 @@ final class DurableWaiting {
     }
 
     /** A repeat takes the place of those who asked before and are gone, and so do its timeout and ticket. */
-    void beforeAsking(PortSession session, long seq) {
+    void beforeAsking(long seq) {
         Request request = lane.waiting.get(seq);
-        if (request == null || request.sessions().isEmpty()) {
-            // Only a restored request is asked for by a detached session.
-            if (lane.port.reasons > 0 && !session.isDetached()) {
-                defer(seq);
-            }
-        } else if (request.sessions().stream().anyMatch(PortSession::isDetached)) {
+        if (request != null && request.sessions().stream().anyMatch(PortSession::isDetached)) {
             lane.waiting.own(seq).removeIf(PortSession::isDetached);
-        }
-    }
-
-    void saveDeferred(long dueNanos) {
-        List<Long> due = List.copyOf(Maps.filterValues(deferred, untilNanos -> untilNanos <= dueNanos)
-                .keySet());
-        due.forEach(deferred::remove);
-        due.forEach(this::changed);
-        if (deferred.isEmpty()) {
-            lane.port.deferring.remove(this);
         }
     }
 
     void asked(long seq, long timeoutNanos) {
         needsLease |= timeoutNanos == Session.NO_TIMEOUT;
-        if (deferred.containsKey(seq)) {
-            context.count(Counter.DEFERRED_REQUESTS);
-        }
         changed(seq);
     }
 
@@ -163,19 +131,6 @@ final class DurableWaiting {
         lane.part.noteActivity();
     }
 
-    private void defer(long seq) {
-        deferred.put(seq, lane.port.reliedOnUntilNanos);
-        lane.port.deferring.add(this);
-        watchDeferred.schedule();
-    }
-
-    private void watchDeferred() {
-        saveDeferred(context.nowNanos);
-        if (!deferred.isEmpty()) {
-            watchDeferred.schedule();
-        }
-    }
-
     private void endLease() {
         needsLease = false;
         lane.withdrawDetached((session, request) -> {
@@ -187,10 +142,10 @@ final class DurableWaiting {
         });
     }
 
-    /** What the log should have of the request. Null if it is deferred, or nobody asks for it though a round may hold it. */
+    /** What the log should have of the request. Null if nobody asks for it, though a round may hold it. */
     private Effect.@Nullable Terms terms(long seq) {
         Request request = lane.waiting.get(seq);
-        if (request == null || request.sessions().isEmpty() || deferred.containsKey(seq)) {
+        if (request == null || request.sessions().isEmpty()) {
             return null;
         }
         PortSession last = request.sessions().getLast();

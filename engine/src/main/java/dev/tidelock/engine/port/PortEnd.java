@@ -15,10 +15,7 @@ import dev.tidelock.model.Operation;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
@@ -35,12 +32,6 @@ public final class PortEnd extends OwnEnd {
 
     /** Lanes of connected clients in which a later operation shows that an earlier one is on its way. */
     int lanesInterrupted;
-
-    /** While rounds hold the port as a reason: when the last of their leases runs out. */
-    long reliedOnUntilNanos = Long.MIN_VALUE;
-
-    /** Clients with requests that are not to be saved until those rounds are over. */
-    final Set<DurableWaiting> deferring = new LinkedHashSet<>(0);
 
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
@@ -99,19 +90,6 @@ public final class PortEnd extends OwnEnd {
     @Override
     public @Nullable ClientLane lane(int id) {
         return lanes.get(id);
-    }
-
-    /** A round holds the port as a reason, and may be decided at any time within the lease. */
-    public void relyOnAbsence(long leaseNanos) {
-        reliedOnUntilNanos = Math.max(reliedOnUntilNanos, region.context.nowNanos + leaseNanos);
-    }
-
-    @Override
-    public void release(Hold hold, boolean happened) {
-        super.release(hold, happened);
-        if (reasons == 0 && !deferring.isEmpty()) {
-            List.copyOf(deferring).forEach(waiting -> waiting.saveDeferred(Long.MAX_VALUE));
-        }
     }
 
     @Override

@@ -84,20 +84,12 @@ final class Connection implements Caller {
             conflictsSent.add(new Conflict(seq, nowNanos));
         }
         ask(open -> {
-            Consumer<Boolean> counts = world.vigil.arrived(this, client.port.name(), call, timeoutNanos);
-            long deferredBefore = deferredRequests();
+            afterNextRecord(world.vigil.arrived(this, client.port.name(), call, timeoutNanos));
             open.done(done);
             if (item == null) {
                 open.take(seq, timeoutNanos);
             } else {
                 open.put(seq, item, timeoutNanos);
-            }
-            boolean deferred = deferredRequests() > deferredBefore;
-            afterNextRecord(() -> counts.accept(!deferred));
-            if (deferred) {
-                world.clock.after(
-                        Vigil.LONGEST_DEFERRAL_NANOS,
-                        () -> leader.input(_ -> afterNextRecord(() -> counts.accept(true))));
             }
             open.waited(seq, client.random.nextLong(Client.THINK_NANOS));
             if (conflicting) {
@@ -111,10 +103,6 @@ final class Connection implements Caller {
             world.vigil.givenUp(this);
             open.cancel();
         });
-    }
-
-    private long deferredRequests() {
-        return world.savesRequestsAt(client.port.name()) ? leader.counters().getOrDefault("deferred_requests", 0L) : 0;
     }
 
     private void afterNextRecord(Runnable work) {

@@ -217,6 +217,7 @@ final class Leadership {
 
     private void send(Turn.Frame frame) {
         if (!ended) {
+            world.vigil.rounds.noteSent(frame.bytes());
             world.network.send(shard.id, frame);
             pass(() -> Moments.ofFrame(shard.id, frame.bytes(), true));
         }

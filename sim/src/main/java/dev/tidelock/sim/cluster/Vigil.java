@@ -1,8 +1,10 @@
 package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
@@ -16,19 +18,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches requests at the ports that save them. From the first commit after it arrived, a request must be in the log
  * until it is settled, or its client has given a cause to withdraw it. It also notes how long each was sure to wait, so
- * that the history checker can hold a lossy or a priority to exactly that. A request that arrives while a round relies on its
- * absence counts from whichever commit has it, which must be no later than the longest lease.
+ * that the history checker can hold a lossy or a priority to exactly that. It waits from that commit, or from the
+ * end of the {@linkplain OpenRounds rounds} that had begun by then and may have found its port empty.
  */
 final class Vigil {
-    static final long LONGEST_DEFERRAL_NANOS = 3020 * Clock.MILLISECOND;
-
     private static final long LEASE_NANOS = 10_000 * Clock.MILLISECOND;
 
     private record Key(String client, long seq) {}
@@ -39,7 +40,6 @@ final class Vigil {
         final long deadlineNanos;
         final Call call;
         boolean givenUp;
-        boolean countsOnceSaved;
 
         Ask(Connection connection, Call call, long deadlineNanos) {
             this.call = call;
@@ -60,21 +60,23 @@ final class Vigil {
         final List<Ask> asks = new ArrayList<>();
         Call call;
 
-        /** Since when it has had to be in the log. */
-        long sinceNanos = Call.NEVER;
+        /** Since when no step may have passed it over. Null unless it has to be in the log. */
+        @Nullable
+        LongSupplier sinceNanos;
 
         Watch(String port, Call call) {
             this.port = port;
             this.call = call;
         }
 
-        void count(Ask ask, long nowNanos) {
+        void count(Ask ask, Supplier<LongSupplier> since) {
             asks.subList(0, asks.indexOf(ask)).clear();
-            ask.countsOnceSaved = false;
             call = ask.call;
-            sinceNanos = Math.min(sinceNanos, nowNanos);
+            sinceNanos = requireNonNullElseGet(sinceNanos, since);
         }
     }
+
+    final OpenRounds rounds;
 
     private final World world;
     private final Map<Key, Watch> open = new LinkedHashMap<>();
@@ -82,28 +84,28 @@ final class Vigil {
 
     Vigil(World world) {
         this.world = world;
+        this.rounds = new OpenRounds(world.clock);
     }
 
-    /**
-     * The result is to be called once the leader's next record has committed, unless the session has ended by then. It is
-     * told whether the request must be saved by now.
-     */
-    Consumer<Boolean> arrived(Connection connection, String port, Call call, long timeoutNanos) {
+    /** The result is to be called once the leader's next record has committed, unless the session has ended by then. */
+    Runnable arrived(Connection connection, String port, Call call, long timeoutNanos) {
         Key key = new Key(call.client(), call.seq());
         if (!world.savesRequestsAt(port) || world.auditor.settlement(key.client, key.seq) != null) {
-            return _ -> {};
+            return () -> {};
         }
         Watch watch = open.computeIfAbsent(key, _ -> new Watch(port, call));
         Ask ask = new Ask(
                 connection, call, timeoutNanos == Session.NO_TIMEOUT ? Call.NEVER : world.clock.nanos() + timeoutNanos);
         watch.asks.add(ask);
-        return due -> {
+        return () -> {
             review();
             if (watch.asks.contains(ask) && world.savesRequestsAt(port)) {
-                ask.countsOnceSaved = true;
-                if (due) {
-                    watch.count(ask, world.clock.nanos());
-                }
+                watch.count(
+                        ask,
+                        () -> holder(port)
+                                .map(part -> rounds.endOfThoseThatMayMiss(
+                                        part, end(part, port).orElseThrow()))
+                                .orElseThrow());
                 review();
             }
         };
@@ -152,32 +154,26 @@ final class Vigil {
         for (int index = watch.asks.size() - 1; index >= 0; index--) {
             if (watch.asks.get(index).mayHaveEnded(world.clock.nanos())) {
                 watch.asks.subList(0, index + 1).clear();
-                watch.sinceNanos = Call.NEVER;
+                watch.sinceNanos = null;
                 break;
             }
         }
-        for (Ask ask : List.copyOf(watch.asks)) {
-            if (ask.countsOnceSaved && isSaved(key, watch.port, ask.call)) {
-                watch.count(ask, world.clock.nanos());
-            }
-        }
         Auditor.Settlement settlement = world.auditor.settlement(key.client, key.seq);
-        if (watch.sinceNanos != Call.NEVER) {
+        if (watch.sinceNanos != null) {
             if (settlement == null) {
                 checkState(
                         isSaved(key, watch.port, watch.call),
                         "%s is not in the log, though nothing has withdrawn it",
                         key);
             } else if (settlement.refusal() == null) {
-                noteServed(key, watch, settlement);
+                noteServed(key, watch.call, watch.sinceNanos.getAsLong(), settlement);
             }
         }
         return settlement != null || watch.asks.isEmpty();
     }
 
-    private void noteServed(Key key, Watch watch, Auditor.Settlement settlement) {
+    private void noteServed(Key key, Call asked, long sinceNanos, Auditor.Settlement settlement) {
         world.count("saved request is served");
-        Call asked = watch.call;
         Value value = settlement.value() == null ? asked.value() : settlement.value();
         served.put(
                 key,
@@ -187,7 +183,7 @@ final class Vigil {
                         key.client,
                         key.seq,
                         value,
-                        watch.sinceNanos,
+                        sinceNanos,
                         world.clock.nanos(),
                         Outcome.COMPLETED,
                         Long.toHexString(settlement.step())));
@@ -200,18 +196,26 @@ final class Vigil {
                 .isPresent();
     }
 
-    /** In the latest deployment that has the port, once that has all its stocks. */
     private Optional<Ledger> ledger(String port, String client) {
+        return holder(port).stream()
+                .flatMap(part -> end(part, port).stream())
+                .flatMap(end -> end.ledgers().stream())
+                .filter(ledger -> ledger.client().equals(client))
+                .findFirst();
+    }
+
+    /** In the latest deployment that has the port, once that has all its stocks. */
+    private Optional<PartStore> holder(String port) {
         return world.shards.keySet().stream()
                 .flatMap(shard -> world.auditor.saved(shard).parts().stream())
                 .filter(part -> part.stage() != Stage.FILLING && world.auditor.isOwner(part))
-                .sorted(Comparator.comparingLong(
-                        (PartStore part) -> -part.part().deployment()))
-                .flatMap(part -> part.ends().stream())
+                .filter(part -> end(part, port).isPresent())
+                .max(Comparator.comparingLong(part -> part.part().deployment()));
+    }
+
+    private static Optional<EndStore> end(PartStore part, String port) {
+        return part.ends().stream()
                 .filter(end -> end.end().kind().port() && end.end().name().equals(port))
-                .limit(1)
-                .flatMap(end -> end.ledgers().stream())
-                .filter(ledger -> ledger.client().equals(client))
                 .findFirst();
     }
 }

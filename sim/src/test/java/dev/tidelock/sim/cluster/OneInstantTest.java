@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OneInstantTest {
     private static final String BROADCAST = "(in, x, y) { lossy(in, x) lossy(in, y) }";
     private static final String APART = "in=0 x=1 y=2";
-    private static final long LONGER_THAN_THE_LEASE_MILLIS = 150;
+    private static final long LONGER_THAN_THE_LEASE_MILLIS = 60;
 
     @ParameterizedTest
     @ValueSource(strings = {APART, "in=0 x=0 y=1"})
@@ -53,19 +54,44 @@ class OneInstantTest {
         assertThat(older.taken).containsExactly(item(1));
     }
 
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
-    void aRequestThatARoundMissedIsSavedAsSoonAsTheRoundIsOver() {
+    void withinItsLeaseADelayedShareStillServesANewerTake() {
+        Lockstep cluster = new Lockstep(BROADCAST, APART);
+        Service older = cluster.open("x");
+        Service newer = cluster.open("y");
+        putWhilePaused(cluster, "y");
+        older.take();
+        cluster.run(10);
+        newer.take();
+
+        resume(cluster, "y");
+
+        assertThat(newer.taken).containsExactly(item(1));
+        assertThatThrownBy(() -> assertThat(older.taken).containsExactly(item(1)))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void oneStallDoesNotLengthenTheLease() {
         Lockstep cluster = new Lockstep(BROADCAST, APART);
         Service writer = putWhilePaused(cluster, "y");
-        cluster.open("x", "reader").take();
-        cluster.hostOf("y").paused = false;
-        cluster.runUntil(10, () -> writer.completions() == 1);
-        cluster.run(3);
+        cluster.run(250);
+        resume(cluster, "y");
+        Service older = cluster.open("x");
+        Service newer = cluster.open("y");
+        cluster.run(5);
 
-        cluster.elect(cluster.shardOf("x"));
+        cluster.hostOf("y").paused = true;
         writer.put(item(2));
+        cluster.run(10);
+        older.take();
+        cluster.run(LONGER_THAN_THE_LEASE_MILLIS);
+        newer.take();
+        resume(cluster, "y");
 
-        assertThat(recallFirstTake(cluster)).containsExactly(item(2));
+        assertThat(newer.taken).containsExactly(item(2));
+        assertThat(older.taken).containsExactly(item(2));
     }
 
     @ParameterizedTest
@@ -85,19 +111,20 @@ class OneInstantTest {
         assertThat(recallFirstTake(cluster)).containsExactly(item(2));
     }
 
-    @Test
-    void aRequestIsSavedWhenTheLeaseRunsOutThoughTheCoordinatorIsSilent() {
-        Lockstep cluster = new Lockstep(BROADCAST, APART);
+    @ParameterizedTest
+    @ValueSource(strings = {APART, "in=0 x=0 y=1"})
+    void soIsOneThatMeetsAStalledRound(String placement) {
+        Lockstep cluster = new Lockstep(BROADCAST, placement);
         putWhilePaused(cluster, "y");
-        cluster.hostOf("in").paused = true;
+
         cluster.open("x", "reader").take();
-        cluster.run(LONGER_THAN_THE_LEASE_MILLIS);
-
+        cluster.run(2);
         cluster.elect(cluster.shardOf("x"));
-        cluster.hostOf("in").paused = false;
+        cluster.run(LONGER_THAN_THE_LEASE_MILLIS);
         resume(cluster, "y");
+        cluster.open("in", "other").put(item(2));
 
-        assertThat(recallFirstTake(cluster)).containsExactly(item(1));
+        assertThat(recallFirstTake(cluster)).containsExactly(item(placement.equals(APART) ? 1 : 2));
     }
 
     @Test
@@ -111,6 +138,28 @@ class OneInstantTest {
         });
 
         assertThat(writer.completions()).isGreaterThanOrEqualTo(8);
+    }
+
+    @Test
+    void quickRoundsDoNotShortenTheLeaseOfASlowRoute() {
+        Lockstep cluster = new Lockstep("""
+                (p, q, near, far) {
+                  sync(p, hub) sync(q, hub)
+                  filter<"value == 0">(hub, near) filter<"value == 1">(hub, f) lossy(f, far)
+                }""", "p=0 q=0 hub=0 f=0 near=1 far=2");
+        List<Service> quick = List.of(cluster.open("p"), cluster.open("near"));
+        Service reader = cluster.open("far");
+        reader.take();
+        cluster.run(20);
+        cluster.open("q").put(item(1));
+
+        cluster.run(2000, () -> {
+            cluster.hostOf("far").stalled = cluster.millis() % 150 != 0;
+            quick.forEach(service -> service.keepOpen(4));
+        });
+
+        assertThat(quick).allMatch(service -> service.completions() > 100);
+        assertThat(reader.taken).containsExactly(item(1));
     }
 
     @Test
