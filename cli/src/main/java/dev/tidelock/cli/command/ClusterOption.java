@@ -1,5 +1,6 @@
 package dev.tidelock.cli.command;
 
+import dev.tidelock.server.admin.AdminApi;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.ClusterOptions;
@@ -68,8 +69,13 @@ final class ClusterOption {
     }
 
     String call(String method, Object request) {
+        ByteString json = Json.write(request);
+        if (json.size() > AdminApi.REQUEST_BYTES) {
+            throw Failure.badInput("as JSON, this %s has %d MiB, and the limit of a request is %d MiB"
+                    .formatted(method, Math.ceilDiv(json.size(), 1 << 20), AdminApi.REQUEST_BYTES >> 20));
+        }
         try (Tidelock cluster = connect()) {
-            return cluster.admin().call(method, Json.write(request).toStringUtf8());
+            return cluster.admin().call(method, json.toStringUtf8());
         }
     }
 

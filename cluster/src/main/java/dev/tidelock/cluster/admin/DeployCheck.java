@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.catalog.Footprint;
 import com.google.common.hash.Hashing;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
@@ -30,6 +31,8 @@ final class DeployCheck {
         } catch (PlanException e) {
             throw bad(String.valueOf(e.getMessage()));
         }
+        Footprint.requireRoomToPlan(
+                request.name(), request.connector(), Runtime.getRuntime().maxMemory());
         String meaning = digest(withoutOrigins(request.connector()));
         if (!request.force()) {
             deadlocks.require(request.name(), request.connector(), meaning);

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.Definition;
@@ -42,13 +43,15 @@ final class CatalogWriter {
         return machine.definition(layout);
     }
 
-    /** Returns once the edit, and all that it saw, has committed. If {@code decide} throws, nothing changes. */
+    /** Returns once the edit, and all that it saw, has committed. If {@code decide} throws, or what it begins has no room, nothing changes. */
     void update(Consumer<Edit> decide) {
         CompletableFuture<Void> saved;
         synchronized (this) {
             Edit edit = new Edit(ahead);
             decide.accept(edit);
-            saved = edit.isEmpty() ? lastAppend : append(edit.entry());
+            CatalogMachine.Entry entry = edit.entry();
+            Footprint.requireRoom(ahead, entry.delta(), Runtime.getRuntime().maxMemory());
+            saved = edit.isEmpty() ? lastAppend : append(entry);
         }
         Waiting.result(saved);
     }

@@ -149,7 +149,7 @@ public final class Copy implements LocalCopy {
 
     /** From the steward's thread, now and then. */
     void prepareForFailover() {
-        if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading)) {
+        if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading) && hasRoomToRehearse()) {
             Thread.ofPlatform()
                     .name("warm-up-" + shard)
                     .daemon()
@@ -163,9 +163,13 @@ public final class Copy implements LocalCopy {
     }
 
     void warmUp() {
-        if (machine instanceof ShardMachine data) {
+        if (machine instanceof ShardMachine data && hasRoomToRehearse()) {
             data.warmUp();
         }
+    }
+
+    private boolean hasRoomToRehearse() {
+        return HeapShare.connectorsFit(shard, context.view().get(), Runtime.getRuntime().maxMemory());
     }
 
     CopyReport report() {

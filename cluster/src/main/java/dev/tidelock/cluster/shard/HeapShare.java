@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.cluster.catalog.Footprint;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -21,7 +22,14 @@ final class HeapShare {
     static long of(int shard, Catalog catalog, long heapBytes) {
         Multiset<String> copies = HashMultiset.create();
         catalog.dataShards().forEach(any -> copies.addAll(any.holders()));
-        return of(catalog.copies(shard).stream().mapToInt(copies::count).max().orElse(Shard.COPIES), heapBytes);
+        return of(
+                catalog.copies(shard).stream().mapToInt(copies::count).max().orElse(Shard.COPIES),
+                heapBytes - Math.min(connectorBytes(shard, catalog), Footprint.limit(heapBytes)));
+    }
+
+    /** Whether the shard's servers could each lead all their copies. An earlier release may have deployed more than that. */
+    static boolean connectorsFit(int shard, Catalog catalog, long heapBytes) {
+        return connectorBytes(shard, catalog) <= Footprint.limit(heapBytes);
     }
 
     /** @param copies how many the most crowded of the shard's servers has */
@@ -29,5 +37,10 @@ final class HeapShare {
         return Math.min(
                 Math.max(ROOM_FOR_ONE_READER, heapBytes / USUAL_SHARES),
                 heapBytes / SHARES_PER_COPY / Math.max(1, copies));
+    }
+
+    private static long connectorBytes(int shard, Catalog catalog) {
+        Footprint footprint = new Footprint(catalog);
+        return catalog.copies(shard).stream().mapToLong(footprint::on).max().orElse(0);
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Finder {
     private record Found(boolean step, long tookNanos) {}
 
-    final Step step = new Step();
+    Step step = new Step();
 
     private final Region region;
     private final View view;
@@ -91,10 +91,13 @@ final class Finder {
         region.context.count(Counter.SEARCHES_ASIDE);
         Host host = region.context.host;
         Snapshot seen = new Snapshot(view);
+        // The last step's values must not stay alive while the search waits behind those of many other regions.
+        Step next = new Step();
+        step = next;
         Aside<Found> started = new Aside<>(
                 patience -> {
                     long startNanos = host.nanos();
-                    boolean found = view.automaton.next(step, seen, patience);
+                    boolean found = view.automaton.next(next, seen, patience);
                     return new Found(found, host.nanos() - startNanos);
                 },
                 this::searched);

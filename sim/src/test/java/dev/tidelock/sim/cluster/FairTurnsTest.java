@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -54,6 +55,23 @@ class FairTurnsTest {
         cluster.run(10, cluster.hostOf("in")::runJobs);
 
         assertThat(reader.taken).containsExactly(Value.json("[1]"));
+        assertThat(cluster.count("outdated_searches")).isOne();
+    }
+
+    @Test
+    void anOutdatedStepKeepsNoValueAliveWhileTheNextSearchWaits() {
+        Lockstep cluster = timed("(in, out) { " + COSTLY + "(in, out) }");
+        Service gone = cluster.open("in", "gone");
+        cluster.open("out").take();
+        WeakReference<Value> item = putCopyOfLongList(gone);
+        cluster.run(10);
+        cluster.hostOf("in").runJobs();
+        gone.session.close();
+        cluster.open("in", "later").put(LONG_LIST);
+        cluster.run(10);
+
+        System.gc();
+        assertThat(item.refersTo(null)).isTrue();
         assertThat(cluster.count("outdated_searches")).isOne();
     }
 
@@ -158,6 +176,12 @@ class FairTurnsTest {
         cluster.run(1000);
 
         assertThat(cluster.count("links_lost")).isZero();
+    }
+
+    private static WeakReference<Value> putCopyOfLongList(Service writer) {
+        Value copy = Value.json(LONG_LIST.toString());
+        writer.put(copy);
+        return new WeakReference<>(copy);
     }
 
     private static Lockstep timed(String definition) {

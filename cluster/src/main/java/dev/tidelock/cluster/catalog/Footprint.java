@@ -1,0 +1,130 @@
+package dev.tidelock.cluster.catalog;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.model.Connector;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The heap that connectors take before they hold anything, and the refusal of what would not fit. Every copy counts as a
+ * leader, since failovers can make it one, and every server is taken to have as large a heap as this one.
+ */
+public final class Footprint {
+    // What a leader's server was measured to keep of each.
+    private static final int FRAGMENT_BYTES = 5500;
+    private static final int END_BYTES = 1600;
+    private static final int CHANNEL_BYTES = 1200;
+
+    // What checking and planning take.
+    private static final int PLANNED_PORT_BYTES = 2000;
+    private static final int PLANNED_CHANNEL_BYTES = 800;
+
+    /** Every server knows where each port and buffer is, which takes about this part of the whole. */
+    private static final int LAYOUT_SHARE = 20;
+
+    private static final LoadingCache<Layout, Map<Integer, Long>> PARTS =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Footprint::ofParts));
+
+    private final Catalog catalog;
+    private final Map<Integer, Long> byShard = new HashMap<>();
+    private long all;
+
+    public Footprint(Catalog catalog) {
+        this.catalog = catalog;
+        catalog.deployments().stream().forEach(this::add);
+    }
+
+    public static long limit(long heapBytes) {
+        return heapBytes / 2;
+    }
+
+    public static void requireRoomToPlan(String name, Connector connector, long heapBytes) {
+        long bytes = (long) PLANNED_PORT_BYTES * connector.ports().size()
+                + (long) PLANNED_CHANNEL_BYTES * connector.channels().size();
+        requireRoom(name + " is too large: checking it would take", bytes, heapBytes);
+    }
+
+    /** Refuses an edit that begins a deploy, a change or a move for which some server has no room. Any other must go on. */
+    public static void requireRoom(Catalog before, Catalog delta, long heapBytes) {
+        delta.deployments().stream().filter(next -> begins(before, next)).forEach(next -> {
+            Footprint old = new Footprint(before);
+            Footprint grown = new Footprint(before.merge(delta));
+            grown.catalog.dataShards().stream()
+                    .flatMap(shard -> shard.holders().stream())
+                    .distinct()
+                    .filter(server -> grown.on(server) > old.on(server))
+                    .forEach(server -> requireRoom(
+                            "with " + next.name() + ", the connectors on server " + server + " would take",
+                            grown.on(server),
+                            heapBytes));
+        });
+    }
+
+    public long on(String server) {
+        long own = catalog.dataShards().stream()
+                .filter(shard -> shard.holders().contains(server))
+                .mapToLong(shard -> byShard.getOrDefault(shard.id(), 0L))
+                .sum();
+        return own + Math.max(0, all - own) / LAYOUT_SHARE;
+    }
+
+    private static boolean begins(Catalog before, Deployment next) {
+        Deployment known = before.deployments().get(next.name());
+        return (known == null || known.stage().settled())
+                && switch (next.stage()) {
+                    case INSTALLING, FREEZING, MOVING -> true;
+                    default -> false;
+                };
+    }
+
+    private static void requireRoom(String subject, long bytes, long heapBytes) {
+        if (bytes > limit(heapBytes)) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "%s about %d MiB of memory, and the limit is half of a server's heap, %d MiB; nothing changed"
+                            .formatted(subject, Math.ceilDiv(bytes, 1 << 20), limit(heapBytes) >> 20));
+        }
+    }
+
+    /** Both layouts of a change, and both places of a move, are in memory for a moment. */
+    private void add(Deployment deployment) {
+        Map<Integer, Long> parts = PARTS.getUnchecked(deployment.layout());
+        parts.forEach(this::add);
+        if (deployment.other() != null) {
+            PARTS.getUnchecked(deployment.other()).forEach(this::add);
+        }
+        Deployment.Move move = deployment.move();
+        if (move != null && parts.containsKey(move.from())) {
+            byShard.merge(move.to(), parts.get(move.from()), Long::sum);
+        }
+    }
+
+    private void add(int shard, long bytes) {
+        byShard.merge(shard, bytes, Long::sum);
+        all += bytes;
+    }
+
+    /** By shard. A layout does not say where its channels are, so they are taken to be spread like the rest. */
+    private static Map<Integer, Long> ofParts(Layout layout) {
+        Map<Integer, Long> parts = new HashMap<>();
+        // The load counts ports, cut wires and fragments.
+        layout.parts().forEach(part -> parts.put(part.shard(), END_BYTES * part.load()));
+        layout.fragments()
+                .forEach(alike -> parts.merge(
+                        alike.shard(),
+                        (long) (FRAGMENT_BYTES - END_BYTES) * alike.regions().size(),
+                        Long::sum));
+        for (Layout.BufferPlace buffer : layout.buffers()) {
+            parts.merge(buffer.writer().shard(), (long) END_BYTES, Long::sum);
+            parts.merge(buffer.reader().shard(), (long) END_BYTES, Long::sum);
+        }
+        double rest = parts.values().stream().mapToLong(Long::longValue).sum();
+        long channels = (long) CHANNEL_BYTES
+                * Math.max(0, layout.size().channels() - layout.buffers().size());
+        parts.replaceAll((_, bytes) -> bytes == 0 ? 0 : bytes + (long) (channels * (bytes / rest)));
+        return parts;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidelock.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.catalog.Deployment.Stage;
+import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Primitive;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FootprintTest {
+    private static final long HEAP = 1000L << 20;
+
+    private final Layout first = layout(1);
+    private final Catalog catalog = Catalogs.edited(Catalogs.crowd(6), edit -> {
+        edit.put(shard(1, "s0", "s1", "s2"));
+        edit.put(shard(2, "s2", "s3", "s4"));
+        edit.put(shard(3, "s3", "s4", "s5"));
+        edit.put(new Deployment("first", Stage.RUNNING, first, null));
+    });
+
+    @Test
+    void aDeployIsRefusedIfAnyServerWithACopyWouldHaveTooMuch() {
+        requireRoom(catalog, new Deployment("next", Stage.INSTALLING, layout(3), null), HEAP);
+        Deployment beside = new Deployment("next", Stage.INSTALLING, layout(2), null);
+        assertThatThrownBy(() -> requireRoom(catalog, beside, HEAP))
+                .hasMessageContainingAll("server s2", "611 MiB", "limit", "500 MiB");
+
+        requireRoom(with(catalog.requireDeployed("first").at(Stage.STOPPED)), beside, HEAP);
+    }
+
+    @Test
+    void aChangeAndAMoveNeedRoomForBothTheirEnds() {
+        assertThatThrownBy(() -> requireRoom(catalog, new Deployment("first", Stage.FREEZING, first, layout(1)), HEAP))
+                .hasMessageContaining("limit");
+
+        Catalog both = with(new Deployment("next", Stage.RUNNING, layout(3), null));
+        Deployment moving = new Deployment("first", Stage.MOVING, first, null, new Deployment.Move(1, 3));
+        assertThatThrownBy(() -> requireRoom(both, moving, HEAP)).hasMessageContaining("server s3");
+    }
+
+    @Test
+    void whatDoesNotFitCanBeUndeployedAndWhatHasBegunGoesOn() {
+        long small = HEAP / 10;
+        requireRoom(catalog, catalog.requireDeployed("first").at(Stage.FORCING), small);
+
+        Layout next = layout(1);
+        Catalog changing = with(new Deployment("first", Stage.FREEZING, first, next));
+        requireRoom(changing, new Deployment("first", Stage.REPLACING, next, first), small);
+    }
+
+    @Test
+    void theWidestConnectorIsCheckedOnlyOnALargeEnoughHeap() {
+        var widest = new Connector(
+                List.of(),
+                Collections.nCopies(ConnectorLimits.NODES, new Connector.Port("a[1]", 0, Operation.PUT)),
+                Collections.nCopies(
+                        ConnectorLimits.CHANNELS,
+                        new Connector.Channel(new Primitive.Sync(), List.of(0), List.of(1), "")));
+        Footprint.requireRoomToPlan("wide", widest, 8 * HEAP);
+        assertThatThrownBy(() -> Footprint.requireRoomToPlan("wide", widest, HEAP))
+                .hasMessageContainingAll("wide is too large", "limit");
+    }
+
+    @Test
+    void theCatalogReadsBackALargeDefinition() {
+        var entry = new CatalogMachine.Entry(Catalog.EMPTY, Map.of(1L, ByteString.copyFrom(new byte[16 << 20])));
+        assertThat(Codec.read(Codec.write(entry), CatalogMachine.Entry.class)).isEqualTo(entry);
+    }
+
+    private Catalog with(Deployment deployment) {
+        return Catalogs.edited(catalog, edit -> edit.put(deployment));
+    }
+
+    private static void requireRoom(Catalog before, Deployment next, long heapBytes) {
+        Edit edit = new Edit(before);
+        edit.put(next);
+        Footprint.requireRoom(before, edit.entry().delta(), heapBytes);
+    }
+
+    private static Shard shard(int id, String... servers) {
+        return Shard.of(id, "a", false, null, List.of(servers));
+    }
+
+    /** It takes 305 MiB. */
+    private static Layout layout(int shard) {
+        var part = new Layout.PartPlace(shard, 200_000, List.of(), null, null);
+        return new Layout(1, "", new Layout.Size(0, 1, 1), List.of(part), Map.of(), List.of(), List.of(), null);
+    }
+}
