@@ -1,11 +1,11 @@
 package dev.tidelock.cli.command;
 
-import dev.tidelock.server.admin.AdminApi;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.model.Json;
+import dev.tidelock.server.admin.AdminApi;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

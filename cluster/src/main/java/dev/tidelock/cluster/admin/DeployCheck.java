@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.admin;
 
-import dev.tidelock.cluster.catalog.Footprint;
 import com.google.common.hash.Hashing;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.PlanException;

@@ -1,10 +1,10 @@
 package dev.tidelock.cluster.control;
 
-import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.Group;

@@ -149,7 +149,9 @@ public final class Copy implements LocalCopy {
 
     /** From the steward's thread, now and then. */
     void prepareForFailover() {
-        if (machine instanceof ShardMachine data && standby.isRehearsalDue(data.installs(), leading) && hasRoomToRehearse()) {
+        if (machine instanceof ShardMachine data
+                && standby.isRehearsalDue(data.installs(), leading)
+                && hasRoomToRehearse()) {
             Thread.ofPlatform()
                     .name("warm-up-" + shard)
                     .daemon()
@@ -169,7 +171,8 @@ public final class Copy implements LocalCopy {
     }
 
     private boolean hasRoomToRehearse() {
-        return HeapShare.connectorsFit(shard, context.view().get(), Runtime.getRuntime().maxMemory());
+        return HeapShare.connectorsFit(
+                shard, context.view().get(), Runtime.getRuntime().maxMemory());
     }
 
     CopyReport report() {

@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.cluster.catalog.Footprint;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.Limits;
 

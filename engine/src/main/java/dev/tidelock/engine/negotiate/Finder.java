@@ -9,11 +9,13 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.engine.turn.Turnstile;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a view's next step from its automaton. A search that outlasts its {@link Allowance} is made again {@link Aside},
- * and so are those after it until one is quick. The region waits meanwhile, and nobody else does.
+ * and so are those after it until one is quick. The region waits meanwhile, and nobody else does, unless
+ * many regions of its connector search so at once.
  */
 final class Finder {
     private record Found(boolean step, long tookNanos) {}
@@ -24,6 +26,7 @@ final class Finder {
     private final View view;
     private final Allowance allowance;
     private final Chore watch;
+    private final Turnstile.Ticket place;
     private boolean slow;
     private @Nullable Aside<Found> search;
 
@@ -38,10 +41,14 @@ final class Finder {
         this.view = view;
         this.allowance = new Allowance(region.context);
         this.watch = new Chore(region.context.timers.afterMillis(100), this::cancelIfPointless);
+        this.place = region.part.searchesAside.new Ticket(() -> {
+            region.schedule();
+            watch.schedule();
+        });
     }
 
     boolean isSearching() {
-        return search != null;
+        return search != null || place.isWaiting();
     }
 
     /** Whether its searches are too long for a turn. */
@@ -51,11 +58,12 @@ final class Finder {
 
     /** Returns whether {@link #step} is a step that is allowed now. If a search is going on, the region runs again after it. */
     boolean next() {
-        if (search != null) {
+        if (isSearching()) {
             return false;
         }
         if (unchecked) {
             unchecked = false;
+            place.leave();
             if (requireNonNull(snapshot).stillAllows(step)) {
                 return true;
             }
@@ -64,12 +72,18 @@ final class Finder {
         snapshot = null;
         if (allowance.renew(view).covers(0) && !slow) {
             try {
-                return view.automaton.next(step, allowance);
+                boolean found = view.automaton.next(step, allowance);
+                place.leave();
+                return found;
             } catch (Patience.RanOut _) {
                 slow = true;
             }
         }
-        searchAside();
+        // The last step's values must not stay alive while the region waits behind many others.
+        step = new Step();
+        if (place.enter()) {
+            searchAside();
+        }
         return false;
     }
 
@@ -84,6 +98,8 @@ final class Finder {
     void cancel() {
         if (search != null) {
             search.cancel();
+        } else {
+            place.leave();
         }
     }
 
@@ -91,9 +107,7 @@ final class Finder {
         region.context.count(Counter.SEARCHES_ASIDE);
         Host host = region.context.host;
         Snapshot seen = new Snapshot(view);
-        // The last step's values must not stay alive while the search waits behind those of many other regions.
-        Step next = new Step();
-        step = next;
+        Step next = step;
         Aside<Found> started = new Aside<>(
                 patience -> {
                     long startNanos = host.nanos();
@@ -113,6 +127,11 @@ final class Finder {
         boolean woken = view.releaseWakes();
         slow = found != null && !allowance.covers(found.tookNanos());
         unchecked = found != null && found.step();
+        if (unchecked) {
+            watch.schedule();
+        } else {
+            place.leave();
+        }
         if (woken || unchecked || found == null) {
             region.schedule();
         }
@@ -125,6 +144,9 @@ final class Finder {
             } else {
                 watch.schedule();
             }
+        } else if (!place.isWaiting()) {
+            // A region that may not fire for now keeps no other from searching.
+            place.leave();
         }
     }
 }

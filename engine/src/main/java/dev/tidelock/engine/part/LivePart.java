@@ -11,6 +11,7 @@ import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Firing;
+import dev.tidelock.engine.turn.Turnstile;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -24,6 +25,9 @@ public final class LivePart {
     /** Steps that serve no port, for each period of rest. A ring that turns for ever gets no more than this. */
     private static final int IDLE_STEPS = 64;
 
+    /** Each search that has begun holds the values that it has made, until its step fires. */
+    private static final int SEARCHES_ASIDE = 8;
+
     public final Context context;
     public final PartStore store;
     public final Whereabouts whereabouts;
@@ -32,6 +36,7 @@ public final class LivePart {
     public final Chain self;
 
     public final Firing.Queue firing;
+    public final Turnstile searchesAside = new Turnstile(SEARCHES_ASIDE);
     public final Budget budget;
     public final Budget.Account account;
     public final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);

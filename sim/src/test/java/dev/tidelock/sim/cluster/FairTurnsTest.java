@@ -1,6 +1,5 @@
 package dev.tidelock.sim.cluster;
 
-import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import dev.tidelock.engine.Explanation;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import dev.tidelock.treo.Treo;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -56,6 +56,18 @@ class FairTurnsTest {
 
         assertThat(reader.taken).containsExactly(Value.json("[1]"));
         assertThat(cluster.count("outdated_searches")).isOne();
+    }
+
+    @Test
+    void onlyAFewRegionsOfAConnectorSearchAsideAtOnceAndAllGetTheirTurn() {
+        Lockstep cluster = timed("(in, out[1..30]) { for i = 1..30 { fifo1(in, a[i]) " + COSTLY
+                + "(a[i], b[i]) fifo1(b[i], out[i]) } }");
+        cluster.open("in").put(LONG_LIST);
+        cluster.run(300);
+        assertThat(cluster.count("searches_aside")).isEqualTo(8);
+
+        cluster.run(100, cluster.hostOf("in")::runJobs);
+        assertThat(cluster.count("steps")).isEqualTo(1 + 30);
     }
 
     @Test
