@@ -29,7 +29,11 @@ public interface ShardState {
      * Starts an engine on a private copy of this state, which must include every record of earlier terms. The engine
      * runs ahead of the log, and is dropped, with its sessions, when the term ends.
      */
-    Engine lead(long term, long nowNanos);
+    Engine lead(long term, long nowNanos, Quarters quarters);
+
+    default Engine lead(long term, long nowNanos) {
+        return lead(term, nowNanos, Quarters.ENDLESS);
+    }
 
     /** The state at one point of the log. */
     interface Snapshot {

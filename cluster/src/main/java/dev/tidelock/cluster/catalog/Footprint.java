@@ -5,6 +5,9 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Part;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -35,6 +38,15 @@ public final class Footprint {
     public Footprint(Catalog catalog) {
         this.catalog = catalog;
         catalog.deployments().stream().forEach(this::add);
+    }
+
+    public static long of(Part part) {
+        return part.fragments().stream()
+                .mapToLong(fragment -> FRAGMENT_BYTES
+                        + (long) END_BYTES
+                                * (endsButCells(fragment) + fragment.cuts().size())
+                        + (long) CHANNEL_BYTES * fragment.atoms().size())
+                .sum();
     }
 
     public static long limit(long heapBytes) {
@@ -69,6 +81,13 @@ public final class Footprint {
                 .mapToLong(shard -> byShard.getOrDefault(shard.id(), 0L))
                 .sum();
         return own + Math.max(0, all - own) / LAYOUT_SHARE;
+    }
+
+    /** A cell counts with its channel, since a layout does not list it. */
+    private static long endsButCells(Fragment fragment) {
+        return fragment.ends().stream()
+                .filter(end -> end.kind() != End.Kind.CELL)
+                .count();
     }
 
     private static boolean begins(Catalog before, Deployment next) {

@@ -59,6 +59,7 @@ final class ShardMachine implements StateMachine {
     /** The turns of this term whose records have yet to commit. */
     private Queue<Turn> ownTurns = new ConcurrentLinkedQueue<>();
 
+    private HeapQuarters quarters = new HeapQuarters();
     private volatile boolean used;
     private volatile long installs;
     private volatile long appliedBytes;
@@ -175,7 +176,9 @@ final class ShardMachine implements StateMachine {
         feeds.endAll();
         Queue<Turn> turns = new ConcurrentLinkedQueue<>();
         ownTurns = turns;
-        leading.began(term, current().lead(term, EngineHost.nowNanos()), fences, turn -> {
+        quarters.close();
+        quarters = new HeapQuarters();
+        leading.began(term, current().lead(term, EngineHost.nowNanos(), quarters), fences, turn -> {
             byte[] record = engineRecord(turn);
             if (record.length > 0) {
                 turns.add(turn.recordOnly());
@@ -193,6 +196,7 @@ final class ShardMachine implements StateMachine {
     public void steppedDown() {
         synchronized (this) {
             ownTurns = new ConcurrentLinkedQueue<>();
+            quarters.close();
         }
         leading.ended();
     }

@@ -40,10 +40,6 @@ abstract sealed class BufferHalf {
     /** Arranges to tell the other half the state of this turn, once that is saved. */
     abstract void report();
 
-    boolean hasItemsOnTheirWay() {
-        return end.kind() == End.Kind.PUSH && end.store.items().size() > 0;
-    }
-
     /** Whether an item that is written now would leave the shard. */
     boolean hasWayOut() {
         return false;

@@ -20,10 +20,6 @@ public final class Buffers {
         part.account.onRationing(new Passes(part, ends).chore);
     }
 
-    public boolean haveItemsOnTheirWay() {
-        return halves.values().stream().anyMatch(BufferHalf::hasItemsOnTheirWay);
-    }
-
     public void greet(int neighbour) {
         halves.values().stream().filter(half -> half.peer == neighbour).forEach(BufferHalf::greet);
     }

@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
 import dev.tidelock.engine.end.CellEnd;
@@ -18,6 +19,7 @@ import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.Buffer;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a deployment's regions and ends from its stored state, and takes them through its stages. */
@@ -33,28 +36,29 @@ final class AssembledPart {
     final LivePart live;
     final PartStore store;
 
+    /** See {@link Quarters}. */
+    final boolean asleep;
+
+    private final Quarters quarters;
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
     private final List<OwnEnd> ends = new ArrayList<>();
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
     private final Buffers buffers;
 
-    AssembledPart(LivePart live) {
+    AssembledPart(LivePart live, Quarters quarters) {
         this.live = live;
         this.store = live.store;
-        Map<String, Buffer> definitions = new HashMap<>();
-        store.part().buffers().forEach(buffer -> definitions.put(buffer.name(), buffer));
-        List<String> listed = store.part().savingPorts();
-        Set<String> savingPorts = listed == null ? null : Set.copyOf(listed);
-        for (Fragment fragment : store.part().fragments()) {
-            SavingPorts saving = new SavingPorts(fragment, savingPorts);
-            AssembledRegion region = new AssembledRegion(live, fragment, ends.size(), saving);
-            regions.put(region.id, region);
-            fragment.ends().forEach(end -> addEnd(region, saving, definitions));
-            region.schedule();
+        this.quarters = quarters;
+        this.asleep = !quarters.admit(store.part());
+        if (!asleep) {
+            addRegions();
         }
         buffers = new Buffers(live, ends);
         if (!live.isAlive()) {
-            live.account.close();
+            giveUpMemory();
+        }
+        if (asleep) {
+            return;
         }
         store.prepared()
                 .forEach(prepare -> region(prepare.round().region()).commit.recover(prepare));
@@ -85,7 +89,7 @@ final class AssembledPart {
                         && store.prepared().isEmpty()
                         && store.pledges().isEmpty()
                         && store.commits().isEmpty()
-                        && !buffers.haveItemsOnTheirWay());
+                        && !hasItemsOnTheirWay());
     }
 
     void enter(Stage stage) {
@@ -93,7 +97,7 @@ final class AssembledPart {
             return;
         }
         if (stage == Stage.DISCARDED || stage == Stage.LEFT) {
-            live.account.close();
+            giveUpMemory();
         }
         forEachClient(ClientLane::saveChanges);
         live.write(new Effect.Enter(stage));
@@ -137,7 +141,7 @@ final class AssembledPart {
             region.commit.receive(message.getPrepare());
         } else if (message.hasNotice() && region != null) {
             region.commit.receive(message.getNotice());
-        } else if (!message.hasPrepare() && !message.hasNotice() && live.whereabouts.isAddressee(message)) {
+        } else if (!asleep && !message.hasPrepare() && !message.hasNotice() && live.whereabouts.isAddressee(message)) {
             hear(peer, message);
         }
     }
@@ -157,6 +161,36 @@ final class AssembledPart {
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
             default -> region(message.getRegion()).negotiation.receive(neighbour, message);
+        }
+    }
+
+    private boolean hasItemsOnTheirWay() {
+        Set<String> leaving = store.part().buffers().stream()
+                .filter(buffer -> buffer.writerShard() != buffer.readerShard())
+                .map(Buffer::name)
+                .collect(Collectors.toSet());
+        return store.ends().stream()
+                .anyMatch(end -> end.end().kind() == End.Kind.PUSH
+                        && end.items().size() > 0
+                        && leaving.contains(end.end().name()));
+    }
+
+    private void giveUpMemory() {
+        live.account.close();
+        quarters.release(store.part());
+    }
+
+    private void addRegions() {
+        Map<String, Buffer> definitions = new HashMap<>();
+        store.part().buffers().forEach(buffer -> definitions.put(buffer.name(), buffer));
+        List<String> listed = store.part().savingPorts();
+        Set<String> savingPorts = listed == null ? null : Set.copyOf(listed);
+        for (Fragment fragment : store.part().fragments()) {
+            SavingPorts saving = new SavingPorts(fragment, savingPorts);
+            AssembledRegion region = new AssembledRegion(live, fragment, ends.size(), saving);
+            regions.put(region.id, region);
+            fragment.ends().forEach(end -> addEnd(region, saving, definitions));
+            region.schedule();
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KeptTakes;
+import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.store.RecordReader;
@@ -60,7 +61,7 @@ public final class CommittedState implements ShardState {
     }
 
     @Override
-    public Engine lead(long term, long nowNanos) {
-        return new Leader(store.copy(), term, nowNanos);
+    public Engine lead(long term, long nowNanos, Quarters quarters) {
+        return new Leader(store.copy(), term, nowNanos, quarters);
     }
 }

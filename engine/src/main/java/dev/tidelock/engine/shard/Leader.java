@@ -7,6 +7,7 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.link.Links;
@@ -28,8 +29,8 @@ final class Leader implements Engine {
     private final Parts parts;
     private final Context context;
 
-    Leader(Store store, long term, long nowNanos) {
-        parts = new Parts(store, term, nowNanos);
+    Leader(Store store, long term, long nowNanos, Quarters quarters) {
+        parts = new Parts(store, term, nowNanos, quarters);
         context = parts.context;
     }
 
@@ -37,7 +38,12 @@ final class Leader implements Engine {
     public Session open(String connector, String port, String client, Opening opening, Caller caller) {
         PortSession session = new PortSession(context, caller);
         PortEnd end = parts.port(connector, port);
-        if (end == null) {
+        if (end == null && parts.isAsleep(connector)) {
+            session.fail(
+                    Problem.TOO_MANY,
+                    connector + " does not fit the heap of shard " + context.shard()
+                            + "'s leader; undeploy it, or restart the servers with larger heaps");
+        } else if (end == null) {
             session.fail(Problem.NO_SUCH_PORT, "shard " + context.shard() + " does not run " + connector + "/" + port);
         } else {
             session.open(end, client, opening);

@@ -8,6 +8,7 @@ import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
@@ -48,12 +49,14 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     final Context context;
     private final Budget budget;
+    private final Quarters quarters;
     private final Arrivals arrivals;
     private final Moves moves;
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
 
-    Parts(Store store, long term, long nowNanos) {
+    Parts(Store store, long term, long nowNanos, Quarters quarters) {
+        this.quarters = quarters;
         context = new Context(store, term, nowNanos, this);
         budget = new Budget(context);
         arrivals = new Arrivals(context.journal, this::start);
@@ -79,6 +82,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             }
         }
         return null;
+    }
+
+    boolean isAsleep(String connector) {
+        return byConnector.getOrDefault(connector, List.of()).stream()
+                .anyMatch(part -> part.asleep && part.live.isRunning());
     }
 
     @Override
@@ -238,11 +246,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
         AssembledPart part = parts.get(deployment);
-        if (part == null || !part.live.isRunning()) {
+        if (part == null || part.asleep || !part.live.isRunning()) {
+            String cause = part != null && part.asleep
+                    ? "the connector does not fit its server's heap"
+                    : "the connector is being changed";
             answer.accept(new Explanation(
-                    -1,
-                    List.of(new Explanation.Cause(
-                            Explanation.Kind.STRUCTURE, context.shard(), "the connector is being changed"))));
+                    -1, List.of(new Explanation.Cause(Explanation.Kind.STRUCTURE, context.shard(), cause))));
         } else {
             Whereabouts whereabouts = part.live.whereabouts;
             Inspection.why(
@@ -304,7 +313,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     private AssembledPart add(PartStore store) {
-        AssembledPart part = new AssembledPart(new LivePart(context, budget, store));
+        AssembledPart part = new AssembledPart(new LivePart(context, budget, store), quarters);
         parts.put(part.live.deployment(), part);
         byConnector
                 .computeIfAbsent(store.part().connector(), name -> new ArrayList<>())

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
@@ -27,6 +28,9 @@ final class Lockstep {
     private final Map<Integer, ShardState> logs = new TreeMap<>();
     /** The engines to which frames and clients go. */
     private final Map<Integer, Host> hosts = new TreeMap<>();
+
+    /** For the terms to come. */
+    Quarters quarters = Quarters.ENDLESS;
 
     private long terms;
     private long millis;
@@ -65,7 +69,7 @@ final class Lockstep {
         private Host(int shard) {
             this.shard = shard;
             this.log = requireNonNull(logs.get(shard));
-            this.engine = log.lead(++terms, millis * Clock.MILLISECOND);
+            this.engine = log.lead(++terms, millis * Clock.MILLISECOND, quarters);
             engine.attach(machine);
         }
 

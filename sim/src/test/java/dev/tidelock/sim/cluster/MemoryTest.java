@@ -4,14 +4,19 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -110,6 +115,37 @@ class MemoryTest {
         List<Service> readers = each(60, index -> cluster.open("out[" + index + "]"));
         cluster.run(2000, () -> readers.forEach(reader -> reader.keepOpen(1)));
         assertThat(readers).allMatch(reader -> reader.completions() == 1);
+    }
+
+    @Test
+    void aPartThatDoesNotFitSleepsWithItsItemsAndCanBeFrozenAndCounted() {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<10>(in, out) }", "");
+        fill(cluster, "in", 2);
+        cluster.quarters = new Quarters() {
+            @Override
+            public boolean admit(Part part) {
+                return false;
+            }
+
+            @Override
+            public void release(Part part) {}
+        };
+        cluster.elect(0);
+        assertThat(cluster.open("out").hears()).containsExactly("TOO_MANY");
+
+        Admin admin = cluster.host(0).engine.admin();
+        long deployment = admin.report().getFirst().deployment();
+        List<Stock> stocks = new ArrayList<>();
+        admin.freeze(deployment, true, () -> admin.count(deployment, stocks::addAll));
+        cluster.run(50);
+        assertThat(admin.report().getFirst().drained()).isTrue();
+        assertThat(stocks).anyMatch(stock -> stock.items() == 2);
+
+        admin.freeze(deployment, false, () -> {});
+        cluster.run(50);
+        cluster.quarters = Quarters.ENDLESS;
+        cluster.elect(0);
+        drain(cluster, "out", 2);
     }
 
     @Test

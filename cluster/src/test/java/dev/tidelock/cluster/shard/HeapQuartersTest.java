@@ -1,0 +1,40 @@
+package dev.tidelock.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Part;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class HeapQuartersTest {
+    private final AtomicLong free = new AtomicLong(8 << 20);
+    private final HeapQuarters first = new HeapQuarters(free);
+    private final HeapQuarters second = new HeapQuarters(free);
+
+    @Test
+    void aServersLeadersShareTheRoomUntilAPartOrATermEnds() {
+        assertThat(first.admit(part(1, 1000))).isTrue();
+        assertThat(second.admit(part(2, 1000))).isFalse();
+
+        first.release(part(1, 1000));
+        assertThat(second.admit(part(2, 1000))).isTrue();
+
+        second.close();
+        second.release(part(2, 1000));
+        assertThat(free).hasValue(8 << 20);
+    }
+
+    @Test
+    void aSmallPartAlwaysRuns() {
+        free.set(0);
+        assertThat(first.admit(part(1, 2))).isTrue();
+    }
+
+    private static Part part(long deployment, int fragments) {
+        Fragment fragment = new Fragment(0, 1, 0, List.of(), List.of(), List.of(), List.of());
+        return new Part("wide", deployment, 1, Collections.nCopies(fragments, fragment), List.of(), List.of());
+    }
+}

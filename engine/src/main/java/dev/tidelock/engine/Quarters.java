@@ -1,0 +1,24 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.Part;
+
+/**
+ * The heap in which a leader builds its parts' regions. A part that is not let in <i>sleeps</i> for the term: it keeps what it
+ * holds and obeys orders, so it can be undeployed, but it has no ports and fires nothing.
+ */
+public interface Quarters {
+    Quarters ENDLESS = new Quarters() {
+        @Override
+        public boolean admit(Part part) {
+            return true;
+        }
+
+        @Override
+        public void release(Part part) {}
+    };
+
+    boolean admit(Part part);
+
+    /** It may be called for a part that is not in. */
+    void release(Part part);
+}
