@@ -13,6 +13,10 @@ final class Fuse {
         void make() throws IOException;
     }
 
+    boolean isBlown() {
+        return blown;
+    }
+
     void guard(Change change) throws IOException {
         if (blown) {
             throw new IOException("an earlier write failed, so the files must be opened again", cause);

@@ -1,6 +1,8 @@
 package dev.tidelock.replication.storage;
 
+import com.google.common.io.Closer;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,6 +29,7 @@ public final class Log implements Closeable {
     private final Path directory;
     private final long segmentBytes;
     private final RandomGenerator salts;
+    private final Outline outline;
     private final Fuse fuse = new Fuse();
     private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final ByteBuffer staging = ByteBuffer.allocateDirect(Blocks.TRANSFER_BYTES);
@@ -35,13 +38,30 @@ public final class Log implements Closeable {
     private volatile long nextIndex;
 
     /** Takes over segments that follow one another, and are saved. */
-    Log(Disk disk, Path directory, long segmentBytes, RandomGenerator salts, List<Segment> found, long nextIndex) {
+    Log(Disk disk, Path directory, long segmentBytes, RandomGenerator salts, List<Segment> found, long nextIndex) throws IOException {
         this.disk = disk;
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.salts = salts;
         this.nextIndex = nextIndex;
         found.forEach(segment -> segments.put(segment.firstIndex(), segment));
+        outline = new Outline(disk, outlineOf(directory));
+        try {
+            saveOutline();
+            disk.syncDirectory(requireNonNull(directory.getParent()));
+        } catch (IOException e) {
+            outline.close();
+            throw e;
+        }
+    }
+
+    /** Beside the log's folder, so that it outlives that. */
+    static Path outlineOf(Path directory) {
+        return directory.resolveSibling("outline");
+    }
+
+    private void saveOutline() throws IOException {
+        outline.save(Math.max(0, lastIndex()), segments.values());
     }
 
     static boolean isSegment(Path path) {
@@ -92,7 +112,13 @@ public final class Log implements Closeable {
             checkArgument(entries.getFirst().index() == nextIndex, "the next entry must be %s", nextIndex);
             Map.Entry<Long, Segment> last = segments.lastEntry();
             Segment segment = last == null || last.getValue().end() >= segmentBytes ? startSegment() : last.getValue();
+            boolean begins = segment.nextIndex() == segment.firstIndex();
             segment.append(entries, staging);
+            if (begins) {
+                outline.save(segment.nextIndex() - 1, segments.values());
+            } else {
+                outline.noteEnd(segment.nextIndex() - 1);
+            }
             nextIndex = segment.nextIndex();
         });
     }
@@ -148,6 +174,7 @@ public final class Log implements Closeable {
 
     private void cut(long index) throws IOException {
         nextIndex = Math.min(nextIndex, index);
+        saveOutline();
         for (Segment segment : segments.descendingMap().values()) {
             if (segment.firstIndex() <= index) {
                 segment.keepBefore(index);
@@ -166,8 +193,12 @@ public final class Log implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (Segment segment : segments.values()) {
-            segment.close();
+        try (Closer closer = Closer.create()) {
+            closer.register(outline);
+            segments.values().forEach(closer::register);
+            if (!fuse.isBlown()) {
+                fuse.guard(this::saveOutline);
+            }
         }
     }
 }

@@ -47,11 +47,12 @@ final class LogSurvey implements Closeable {
     private void read(Consumer<Entry> reader) throws IOException {
         TreeMap<Long, Segment> segments = new TreeMap<>();
         Path headless = null;
+        Outline.Found outline = Outline.read(disk, Log.outlineOf(directory));
         for (Path path : disk.list(directory)) {
             if (Log.isSegment(path) && disk.kind(path) == Disk.Kind.FILE) {
                 Disk.File file = disk.openToWrite(path);
                 files.put(path, file);
-                Segment segment = Segment.open(path, file);
+                Segment segment = Segment.open(path, file, outline.heads());
                 Segment twin = segment == null ? null : segments.put(segment.firstIndex(), segment);
                 if (twin != null) {
                     throw new IOException(twin.path + " and " + path + " hold the same records; remove the copy");
@@ -75,6 +76,10 @@ final class LogSurvey implements Closeable {
             damage = lossOfNextEntry();
         } else if (headless != null && mayHaveSuccessor()) {
             damage = "the head of " + headless + " is damaged";
+        } else if (nextIndex() <= outline.savedIndex()) {
+            damage = mayHaveSuccessor()
+                    ? "the file in " + directory + " that holds entry " + nextIndex() + " is damaged or missing"
+                    : lossOfNextEntry();
         }
     }
 
@@ -132,8 +137,9 @@ final class LogSurvey implements Closeable {
             kept.getLast().keepBefore(nextIndex());
         }
         disk.syncDirectory(directory);
+        var log = new Log(disk, directory, segmentBytes, salts, kept, nextIndex());
         keptPaths.forEach(files::remove);
-        return new Log(disk, directory, segmentBytes, salts, kept, nextIndex());
+        return log;
     }
 
     /** Closes the files that no log has taken over. */

@@ -1,5 +1,6 @@
 package dev.tidelock.replication.storage;
 
+import java.util.Map;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -79,8 +80,11 @@ final class Segment implements Closeable {
         Blocks.write(file, 0, MAGIC, head.flip());
     }
 
-    /** Null if neither the head reads back nor the first entry, which repeats it. Call {@link #scan} next. */
-    static @Nullable Segment open(Path path, Disk.File file) throws IOException {
+    /**
+     * Null if nothing says what the file's head was. The first entry repeats it, and so does the {@link Outline}, for a
+     * file that has any entry left. Call {@link #scan} next.
+     */
+    static @Nullable Segment open(Path path, Disk.File file, Map<Long, Long> knownHeads) throws IOException {
         ByteBuffer head = Blocks.read(file, 0, MAGIC);
         if (head != null) {
             return new Segment(path, file, head.getLong(), head.getLong());
@@ -90,7 +94,19 @@ final class Segment implements Closeable {
         }
         ByteBuffer first = Blocks.bytes(file, START, HEADER_BYTES);
         var segment = new Segment(path, file, first.getLong(INDEX_AT), first.getLong(SALT_AT));
-        return segment.readAt(START, file.size()) == null ? null : segment;
+        if (segment.readAt(START, file.size()) != null) {
+            return segment;
+        }
+        // The latest first, since a reused file still has entries from its earlier use.
+        for (Map.Entry<Long, Long> known : knownHeads.entrySet().stream()
+                .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+                .toList()) {
+            var guess = new Segment(path, file, known.getValue(), known.getKey());
+            if (guess.search(_ -> true) != null) {
+                return guess;
+            }
+        }
+        return null;
     }
 
     /** Whether a file of this size can be one whose creation was cut short. */
@@ -248,6 +264,14 @@ final class Segment implements Closeable {
         }
         file.truncate(end());
         file.sync();
+    }
+
+    long salt() {
+        return salt;
+    }
+
+    long headIndex() {
+        return headIndex;
     }
 
     long firstIndex() {

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A copy's open files: {@code vote}, {@code data/log} and {@code data/snapshots} in its folder. Names that it would not
+ * A copy's open files: {@code vote}, {@code data/log}, {@code data/outline} and {@code data/snapshots} in its folder. Names that it would not
  * give are left alone. It has no thread or clock.
  *
  * <ul>

@@ -93,6 +93,71 @@ class DamageTest {
     }
 
     @Test
+    void aSectorOverAHeadAndCoveredEntriesCostsNothing() throws IOException {
+        for (int bytes = HEAD_BYTES; bytes <= HEAD_BYTES + 3 * ENTRY_BYTES; bytes++) {
+            fill();
+            try (Disk.File file = disk.openToWrite(segment(2))) {
+                file.write(0, ByteBuffer.allocate(bytes));
+                file.sync();
+            }
+            assertNothingIsLost();
+        }
+    }
+
+    @Test
+    void aDamagedOrMissingOutlineCostsNothing() throws IOException {
+        Path outline = FOLDER.resolve("data/outline");
+        for (int at = 0; at < 24; at++) {
+            fill();
+            disk.flipBit(outline, at);
+            disk.flipBit(outline, 4096 + at);
+            assertNothingIsLost();
+        }
+        disk.delete(outline);
+        assertNothingIsLost();
+    }
+
+    @Test
+    void aFlippedBitInTheLastWriteIsDamageAfterAStopAndAPowerCut() throws IOException {
+        for (int at = 0; at < ENTRY_BYTES; at++) {
+            fill();
+            disk.losePower();
+            disk.flipBit(segment(4), HEAD_BYTES + ENTRY_BYTES + at);
+            assertThatThrownBy(() -> open(false))
+                    .isInstanceOf(DamagedException.class)
+                    .hasMessageContaining("segment-4.log");
+        }
+    }
+
+    @Test
+    void aFlippedBitInTheLastWriteIsDamageAfterTheProcessDied() throws IOException {
+        fill();
+        open(false).log().append(entries(21, 21));
+        disk.flipBit(segment(4), HEAD_BYTES + 3 * ENTRY_BYTES - 1);
+        assertThatThrownBy(() -> open(false)).isInstanceOf(DamagedException.class);
+        try (Storage storage = open(true)) {
+            assertThat(storage.isIncomplete()).isTrue();
+            assertThat(storage.log().lastIndex()).isEqualTo(20);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "empty", "head only", "no folder"})
+    void theLossOfTheNewestFileIsDamageAlsoAfterAPowerCut(String damage) throws IOException {
+        Log log = open(false).log();
+        for (Entry entry : entries(1, 7)) {
+            log.append(List.of(entry));
+        }
+        disk.losePower();
+        switch (damage) {
+            case "missing" -> disk.delete(segment(2));
+            case "no folder" -> disk.delete(FOLDER.resolve("data/log"));
+            default -> disk.openToWrite(segment(2)).truncate(damage.equals("empty") ? 0 : HEAD_BYTES);
+        }
+        assertThatThrownBy(() -> open(false)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
     void anUnreadableLastSegmentIsDamage() throws IOException {
         fill();
         disk.replace(segment(4), new byte[138]);
@@ -152,8 +217,11 @@ class DamageTest {
     void noErrorWhileOpeningIsTakenForDamage() throws IOException {
         fill();
         disk.heal();
-        open(true).close();
-        for (int call = disk.calls() - 1; call >= 0; call--) {
+        int calls;
+        try (Storage _ = open(true)) {
+            calls = disk.calls();
+        }
+        for (int call = calls - 1; call >= 0; call--) {
             int failing = call;
             disk.inject(each -> each.number() == failing ? Fault.ERROR : Fault.NONE);
             assertThatThrownBy(() -> open(true)).hasMessageStartingWith("injected");

@@ -69,6 +69,10 @@ class LogTest {
         return folder.resolve("data/log/segment-" + number + ".log");
     }
 
+    private Path outline() {
+        return folder.resolve("data/outline");
+    }
+
     private static void flip(Path file, byte[] original, int at) throws IOException {
         byte[] bytes = original.clone();
         bytes[at] ^= 0x10;
@@ -134,9 +138,12 @@ class LogTest {
 
     @Test
     void aTailCutAtAnyByteLeavesTheWholeEntriesBeforeIt() throws IOException {
+        open(false).close();
+        byte[] beforeTheWrites = Files.readAllBytes(outline());
         writeOneByOne(3);
         byte[] whole = Files.readAllBytes(segment(1));
         for (int length = 0; length < whole.length; length++) {
+            Files.write(outline(), beforeTheWrites);
             Files.write(segment(1), Arrays.copyOf(whole, length));
             open(false).close();
             assertThat(recovered).isEqualTo(entries(1, Math.max(0, length - 32) / 53));
@@ -145,10 +152,13 @@ class LogTest {
 
     @Test
     void aHoleInTheLastBatchIsATornTailAndWhatFollowsItStaysGone() throws IOException {
+        byte[] beforeTheBatch;
         try (Log log = open(false)) {
             log.append(entries(1, 1));
+            beforeTheBatch = Files.readAllBytes(outline());
             log.append(entries(2, 4));
         }
+        Files.write(outline(), beforeTheBatch);
         flip(segment(1), Files.readAllBytes(segment(1)), 32 + 53 + 40);
         try (Log log = open(false)) {
             assertThat(recovered).isEqualTo(entries(1, 1));
@@ -159,11 +169,12 @@ class LogTest {
     }
 
     @Test
-    void aFlippedBitInAnyEntryBeforeTheLastBatchIsDamage() throws IOException {
+    void aFlippedBitInAnyEntryBeforeTheLastBatchIsDamageWhateverTheOutlineSays() throws IOException {
         writeOneByOne(3);
         byte[] whole = Files.readAllBytes(segment(1));
         for (int at = 32; at < whole.length - 53; at++) {
             flip(segment(1), whole, at);
+            Files.delete(outline());
             assertThatThrownBy(() -> open(false)).as("byte %s", at).isInstanceOf(DamagedException.class);
             open(true).close();
             assertThat(recovered).isEqualTo(entries(1, (at - 32) / 53));
