@@ -72,11 +72,13 @@ final class CopyPlacer {
     /** The copies that the shard should have next, one change away from those it has; empty if they are right. */
     Optional<List<String>> next(Shard shard) {
         List<String> copies = shard.copies();
-        Optional<String> gone =
-                copies.stream().filter(server -> !isActive(server)).findFirst();
+        List<String> gone = copies.stream().filter(server -> !isActive(server)).toList();
         Optional<List<String>> next;
-        if (gone.isPresent()) {
-            next = without(shard, gone.get());
+        if (!gone.isEmpty()) {
+            // One that has nowhere to go must not hold up the others.
+            next = gone.stream()
+                    .flatMap(server -> without(shard, server).stream())
+                    .findFirst();
         } else if (!copies.stream().allMatch(attendance::present)) {
             // With a copy missing, a move that can wait would only add risk.
             next = Optional.empty();

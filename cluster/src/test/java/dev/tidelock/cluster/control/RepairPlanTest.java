@@ -186,6 +186,20 @@ class RepairPlanTest {
         assertThat(redirected.holders()).contains(newcomer);
     }
 
+    @Test
+    void aDrainEndsThoughAnotherCopyHasNowhereToGo() {
+        for (String drained : List.of("s0", "s3")) {
+            catalog = Catalog.EMPTY;
+            enrol(4, 3, 3);
+
+            setState(Enrolment.State.AWAY, "s1");
+            setState(Enrolment.State.DRAINING, drained);
+            settle();
+
+            assertThat(held()).doesNotContainKey(drained);
+        }
+    }
+
     private void enrol(int servers, int machines, int sites) {
         enrol(servers, machines, sites, 0);
     }
