@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,14 +69,14 @@ class LoneSeedTest {
             cluster.deploy("queue", QUEUE);
             cluster.stop("a1");
             Path backup = directory.resolve("backup");
-            copy(cluster.folder("a1"), backup);
+            TestCluster.copy(cluster.folder("a1"), backup);
             cluster.reconfigure(0, "a1", "b1", "c1");
             cluster.start("a1", "b1", "c1");
             cluster.awaitWhole();
             assertThat(new TestClient(cluster, "queue", "in").put(7)).isEqualTo(TestClient.COMPLETED);
             cluster.crash("a1", "b1", "c1");
             cluster.wipe("a1");
-            copy(backup, cluster.folder("a1"));
+            TestCluster.copy(backup, cluster.folder("a1"));
 
             cluster.start("a1");
             Waiting.sleep(LONGER_THAN_A_START);
@@ -87,14 +85,6 @@ class LoneSeedTest {
             cluster.start("b1", "c1");
             cluster.awaitWhole();
             assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("7");
-        }
-    }
-
-    private static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, to.resolve(from.relativize(file)));
-            }
         }
     }
 }

@@ -21,7 +21,8 @@ public interface Mover {
      */
     record Sighting(long deployment, int origin, int moves, int shard, boolean running) {}
 
-    /** Makes ready for the part's move number {@code moves}. Answers whether it runs here already. */
+    /** Makes ready for the part's move number {@code moves}. Answers whether it runs here already. Anything else that
+     * the shard has of the deployment is erased. */
     void expect(Part part, int moves, int source, Consumer<Boolean> running);
 
     /** Tells the part here where the one named {@code origin} is. {@code next} is where that may go, or else its shard. */
@@ -33,8 +34,8 @@ public interface Mover {
     /** Stops sending. Answers false if it is too late, since the part has left. */
     void keep(long deployment, Consumer<Boolean> kept);
 
-    /** Drops what has arrived of a part. Answers false if it runs here. */
-    void turnAway(long deployment, Consumer<Boolean> dropped);
+    /** Drops what has arrived of a part in its move number {@code moves}. Answers false if it runs here. */
+    void turnAway(long deployment, int origin, int moves, Consumer<Boolean> dropped);
 
     /** Tells the listener of the parts that have come here or left, and of all that do so in this term. */
     void watch(Consumer<Sighting> listener);

@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
@@ -16,7 +17,7 @@ public interface ShardState {
     /** Grows with each part that is installed or restored. */
     long installs();
 
-    boolean hasPart(long deployment);
+    List<StoredPart> parts();
 
     /** Null unless a running part has this client at this output. */
     @Nullable

@@ -87,9 +87,6 @@ final class Recovery {
         if (!forced) {
             calls.all(survivors, server -> calls.call(server, Regrouping.FORCE, force, PATIENCE));
         }
-        if (id == Shard.CATALOG) {
-            leaders.call(Shard.CATALOG, Controller.REWRITE, catalog, PATIENCE);
-        }
         leaders.call(Shard.CATALOG, Controller.FORCED, force, PATIENCE);
         return new Membership.Reply(
                 request.server(),

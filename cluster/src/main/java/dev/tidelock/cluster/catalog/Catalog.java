@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import java.util.Comparator;
@@ -7,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ public record Catalog(
 
     /** The setting that says whether the balancer is on. */
     static final String BALANCING = "balancing";
+
+    /** With a version, the setting that names the next one, where those between were skipped. */
+    private static final String SKIPPED_AFTER = "skipped-after-";
 
     public Catalog {
         if (format != FORMAT) {
@@ -65,16 +71,54 @@ public record Catalog(
                 settings.merge(delta.settings));
     }
 
-    /** A delta that rewrites every row at {@code later}. */
-    public Catalog rewrittenAt(long later) {
+    /** Whether {@code other} has a row that is later than this one's, or missing here. */
+    public boolean lacks(Catalog other) {
+        return !(other.servers.laterThan(servers).isEmpty()
+                && other.shards.laterThan(shards).isEmpty()
+                && other.deployments.laterThan(deployments).isEmpty()
+                && other.settings.laterThan(settings).isEmpty());
+    }
+
+    /**
+     * A delta that skips to version {@code next}, and takes each row from whichever catalog has it latest. Unfinished
+     * rollouts are stamped anew too, since their shards may have had orders that no catalog remembers.
+     */
+    public Catalog resumedAt(long next, List<Catalog> others) {
+        Map<String, Table.Row<Deployment>> unfinished = Maps.filterValues(
+                deployments.rows(), row -> !row.value().stage().settled());
+        var skip = new Table<>(Map.of(SKIPPED_AFTER + version, new Table.Row<>(next, Long.toString(next))));
         return new Catalog(
                 format,
-                clusterId,
-                later,
-                servers.stamped(later),
-                shards.stamped(later),
-                deployments.stamped(later),
-                settings.stamped(later));
+                version == 0 ? others.getFirst().clusterId : clusterId,
+                next,
+                laterRows(others, Catalog::servers).stamped(next),
+                laterRows(others, Catalog::shards).stamped(next),
+                new Table<>(unfinished)
+                        .merge(laterRows(others, Catalog::deployments))
+                        .stamped(next),
+                laterRows(others, Catalog::settings).merge(skip).stamped(next));
+    }
+
+    private <K extends Comparable<K>, V> Table<K, V> laterRows(
+            List<Catalog> others, Function<Catalog, Table<K, V>> table) {
+        Table<K, V> found = Table.empty();
+        for (Catalog other : others) {
+            found = found.merge(table.apply(other).laterThan(table.apply(this)).laterThan(found));
+        }
+        return found;
+    }
+
+    /** If this catalog never had that version, the last one that it shares with a view which has. */
+    public OptionalLong lastSharedWith(long viewed) {
+        if (viewed >= version) {
+            return viewed == version ? OptionalLong.empty() : OptionalLong.of(version);
+        }
+        return settings.rows().entrySet().stream()
+                .filter(row -> row.getKey().startsWith(SKIPPED_AFTER)
+                        && viewed < Long.parseLong(row.getValue().value()))
+                .mapToLong(row -> Long.parseLong(row.getKey().substring(SKIPPED_AFTER.length())))
+                .filter(before -> before < viewed)
+                .min();
     }
 
     public boolean balancing() {

@@ -57,6 +57,11 @@ public final class CatalogView {
         confirmed = true;
     }
 
+    /** The catalog is being recovered, so what its last leader said may be lost. */
+    public void doubt() {
+        confirmed = false;
+    }
+
     /** The listener must not block. */
     public void onChange(Runnable listener) {
         listeners.add(listener);

@@ -53,6 +53,10 @@ public record Shard(
         return Stream.concat(copies.stream(), joiners.stream()).toList();
     }
 
+    public boolean isOnlyOn(String server) {
+        return holders().equals(List.of(server));
+    }
+
     public Shard movingTo(List<String> next) {
         List<String> joining = Stream.concat(joiners.stream(), next.stream())
                 .distinct()

@@ -44,6 +44,17 @@ public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
         return new Table<>(later);
     }
 
+    boolean isEmpty() {
+        return rows.isEmpty();
+    }
+
+    /** The rows that {@code other} lacks, or has from an earlier version. */
+    Table<K, V> laterThan(Table<K, V> other) {
+        Map<K, Row<V>> later = new TreeMap<>(rows);
+        later.entrySet().removeIf(row -> row.getValue().stamp() <= other.stamp(row.getKey()));
+        return new Table<>(later);
+    }
+
     Table<K, V> merge(Table<K, V> delta) {
         return delta.rows.isEmpty() ? this : new Table<>(((TreePMap<K, Row<V>>) rows).plusAll(delta.rows));
     }

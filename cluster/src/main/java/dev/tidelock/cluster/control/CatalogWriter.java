@@ -8,8 +8,11 @@ import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.Group;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,15 +59,35 @@ final class CatalogWriter {
         Waiting.result(saved);
     }
 
-    /** Writes the whole of {@code catalog} over this one, at a version far beyond any that a lost leader gave out. */
-    void rewrite(Catalog catalog) {
+    /**
+     * Takes the rows that the views have later, and goes on beyond every version that a lost part of the log gave out. A
+     * version names a deployment, so none may be used twice. The clock keeps two restores of one backup apart.
+     */
+    void resume(List<Catalog> views) {
         long beyondLostVersions = 1_000_000;
+        long viewed = views.stream().mapToLong(Catalog::version).max().orElse(0);
         CompletableFuture<Void> saved;
         synchronized (this) {
-            long version = Math.max(catalog.version(), ahead.version()) + beyondLostVersions;
-            saved = append(new CatalogMachine.Entry(catalog.rewrittenAt(version), Map.of()));
+            long version = Math.max(
+                    Math.max(viewed, ahead.version()) + beyondLostVersions,
+                    TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+            saved = append(new CatalogMachine.Entry(ahead.resumedAt(version, views), Map.of()));
         }
         Waiting.result(saved);
+    }
+
+    /** Whether the view has anything that {@link #resume} would take. */
+    synchronized boolean lacks(Catalog view) {
+        return view.version() > ahead.version() || ahead.lacks(view);
+    }
+
+    /** See {@link Catalog#lastSharedWith}. */
+    OptionalLong lastSharedWith(long viewed) {
+        Catalog latest;
+        synchronized (this) {
+            latest = ahead;
+        }
+        return latest.lastSharedWith(viewed);
     }
 
     /** Returns once this server is shown to lead still, so that what it reads next is not out of date. */

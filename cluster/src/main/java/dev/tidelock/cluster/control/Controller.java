@@ -8,7 +8,6 @@ import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
-import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
@@ -24,6 +23,7 @@ import dev.tidelock.replication.Group;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -67,12 +67,11 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Regrouping.Force, Boolean> FORCED =
             new Method<>("forced", Regrouping.Force.class, Boolean.class);
 
-    /** Writes the latest catalog that any server had over a recovered one, which may be older. */
-    public static final Method<Catalog, Boolean> REWRITE = new Method<>("rewrite", Catalog.class, Boolean.class);
-
     private record Term(
             CatalogWriter writer,
             Changes changes,
+            Reconciliation reconciliation,
+            CompletableFuture<Void> reconciled,
             Roster roster,
             Deployer deployer,
             Departures departures,
@@ -98,7 +97,11 @@ public final class Controller implements Copy.CatalogDuty {
     public void serve() {
         absences.serve();
         Geography.serve(calls);
-        serve(Roster.BEAT, (term, beat) -> term.roster().hear(beat));
+        Reconciliation.serve(calls, view);
+        serve(Roster.BEAT, (term, beat) -> {
+            term.reconciliation().hear(beat);
+            return term.roster().hear(beat);
+        });
         serveChange(
                 DEPLOY,
                 checked -> Subject.connector(checked.request().name()),
@@ -124,10 +127,6 @@ public final class Controller implements Copy.CatalogDuty {
                 BALANCE,
                 request -> request.on() == null ? null : Subject.BALANCER,
                 (term, request) -> term.balancing().set(request));
-        serve(REWRITE, (term, catalog) -> {
-            term.writer().rewrite(catalog);
-            return true;
-        });
         serve(FORCED, (term, force) -> {
             term.writer().update(edit -> {
                 Shard shard = edit.base().shards().get(force.shard());
@@ -166,7 +165,11 @@ public final class Controller implements Copy.CatalogDuty {
                 throw Waiting.unavailable("server " + config.self().id() + " does not lead the catalog");
             }
             try {
-                return Waiting.result(term.threads().submit(() -> answer(method, () -> handler.apply(term, request))));
+                return Waiting.result(term.threads()
+                        .submit(() -> answer(method, () -> {
+                            Waiting.result(term.reconciled());
+                            return handler.apply(term, request);
+                        })));
             } catch (RejectedExecutionException e) {
                 throw Waiting.unavailable("the catalog changed leader");
             }
@@ -208,17 +211,26 @@ public final class Controller implements Copy.CatalogDuty {
         Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
         Moves moves = new Moves(writer, roster, deployer, rollouts, calls, leaders);
         Balancing balancing = new Balancing(writer, calls, moves, geography, threads);
+        Reconciliation reconciliation = new Reconciliation(writer, view, calls);
+        CompletableFuture<Void> reconciled = new CompletableFuture<>();
         current = new Term(
                 writer,
                 new Changes(writer::update),
+                reconciliation,
+                reconciled,
                 roster,
                 deployer,
                 new Departures(writer, view),
                 moves,
                 balancing,
                 threads);
-        threads.execute(balancing::run);
         threads.execute(() -> {
+            Waiting.result(reconciled);
+            balancing.run();
+        });
+        threads.execute(() -> {
+            reconciliation.beginTerm();
+            reconciled.complete(null);
             found(writer, group.get().status().members());
             while (!Waiting.stopping()) {
                 absences.tell(writer.committed().copies(Shard.CATALOG), roster::absences);
@@ -232,10 +244,6 @@ public final class Controller implements Copy.CatalogDuty {
     }
 
     private void found(CatalogWriter writer, List<String> founders) {
-        if (writer.committed().version() == 0 && view.known()) {
-            // Recovered from copies that had lost everything. It is still the same cluster.
-            writer.rewrite(view.get());
-        }
         writer.update(edit -> {
             if (edit.base().version() == 0) {
                 LOG.info("Founding a cluster with {}", founders);

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
@@ -21,13 +22,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a starting server founds a cluster, finds one, or goes on with the one on its disk.
  *
- * <p>An empty folder, or one that knows of no other server, may be all that is left of a cluster that has grown. Only
+ * <p>An empty folder, or one with the catalog's only copy, may be all that is left of a cluster that has grown. Only
  * the command line outlives a disk. So a server trusts such a folder at once only if it {@linkplain
  * MemberConfig#standsAlone stands alone}, and then lets nobody in. Any other first hears from every founder, and a lone
  * founder from all the servers that it expects.
@@ -109,7 +111,7 @@ final class Founding {
             // Counted before the sources are chosen, so that none with a later catalog counts without being asked.
             boolean gathered = config.founders().size() > 1 || 1 + knockers.size() >= config.expectedServers();
             Set<String> sources = sources(founders.values(), version);
-            Set<String> answered = fetch.apply(sources);
+            Set<String> answered = fetch.apply(Sets.union(sources, members()));
             if (!view.known()) {
                 knock(founders.values().stream()
                         .filter(id -> config.founders().size() == 1 || !answered.contains(id))
@@ -137,14 +139,14 @@ final class Founding {
 
     private boolean isInDoubt(Catalog catalog) {
         Shard own = catalog.shards().get(Shard.CATALOG);
-        return own == null
-                || (!config.standsAlone()
-                        && own.holders().equals(List.of(transport.serverId()))
-                        && isOnlyServer(catalog));
+        return own == null || (!config.standsAlone() && own.isOnlyOn(transport.serverId()));
     }
 
-    private boolean isOnlyServer(Catalog catalog) {
-        return catalog.servers().rows().keySet().stream().allMatch(transport.serverId()::equals);
+    /** They need not answer, but one that does may know of later copies. */
+    private Set<String> members() {
+        return view.get().members().stream()
+                .map(enrolment -> enrolment.server().id())
+                .collect(Collectors.toSet());
     }
 
     /** The founders, and others that have shown that they know more than this server. */
@@ -171,6 +173,10 @@ final class Founding {
                     answered,
                     config.self().peer(),
                     config.self().id());
+            if (view.known()) {
+                LOG.warn("This folder has the catalog's only copy, and may be an old one. If those seeds are gone for"
+                        + " good, restart with --seeds that answer, or with none.");
+            }
         } else {
             LOG.warn(
                     "As the only seed, waiting for all {} expected servers. Heard from: {}",

@@ -105,10 +105,11 @@ final class Relocation {
             }
             return onwards;
         }
-        if (!order(to, MoveOrders.TURN_AWAY, target(to))) {
+        Layout.PartPlace place = requireNonNull(layout.part(from));
+        if (!order(to, MoveOrders.TURN_AWAY, new MoveOrders.TurnAway(target(to), place.origin(), place.moves() + 1))) {
             return arrived();
         }
-        locate(others(), requireNonNull(layout.part(from)), from);
+        locate(others(), place, from);
         return deployment.at(Stage.RUNNING);
     }
 

@@ -102,10 +102,16 @@ public final class Copies {
         return !failed.isEmpty();
     }
 
-    /** Starts the copies that the catalog gives this server. */
-    void startAssigned(Catalog catalog) {
+    /**
+     * Starts the copies that the catalog gives this server. A shard's only copy would serve at once, though the folder may
+     * be an old one and the shard have grown since. So it waits for a view that is confirmed, unless the catalog has no
+     * other copy either, which the founders have then borne out.
+     */
+    void startAssigned(Catalog catalog, boolean confirmed) {
+        Shard own = catalog.shards().get(Shard.CATALOG);
+        boolean recent = confirmed || (own != null && own.isOnlyOn(self));
         catalog.shards().stream()
-                .filter(shard -> shard.holders().contains(self))
+                .filter(shard -> shard.holders().contains(self) && (recent || !shard.isOnlyOn(self)))
                 // A member that has lost its disk must also hear from those that may have joined since.
                 .forEach(shard -> start(shard.id(), shard.copies().contains(self) ? shard.holders() : shard.copies()));
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.LocalCopy;
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
@@ -160,6 +161,15 @@ public final class Copy implements LocalCopy {
         }
     }
 
+    /** At the start of a term, and now and then, since the view may have been an old one too. */
+    void reviewStrays() {
+        EngineHost current = host();
+        Catalog catalog = context.view().get();
+        if (current != null && machine instanceof ShardMachine data) {
+            Strays.review(current, data.holdings(), catalog);
+        }
+    }
+
     long appliedBytes() {
         return machine instanceof ShardMachine data ? data.appliedBytes() : 0;
     }
@@ -181,8 +191,10 @@ public final class Copy implements LocalCopy {
         }
         GroupStatus status = group().status();
         boolean serving = leading && !broken && status.role() == GroupStatus.Role.LEADER;
+        // The view is read first, so that the shard has all that the view says of it.
+        Catalog catalog = context.view().get();
         String waitingFor = serving && machine instanceof ShardMachine data
-                ? Losses.waitingFor(shard, data, context.view().get())
+                ? Losses.waitingFor(shard, data.holdings(), catalog)
                 : status.waitingFor();
         List<String> lagging = status.copies().stream()
                 .filter(copy -> !copy.caughtUp())
@@ -237,6 +249,7 @@ public final class Copy implements LocalCopy {
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
             host = next;
+            reviewStrays();
             elected(term);
             next.start();
         }

@@ -5,8 +5,13 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.engine.StoredPart;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a shard with what the catalog says that it holds. Only that can show a loss that all its copies share. */
@@ -38,23 +43,39 @@ final class Losses {
         };
     }
 
-    /** For a shard's leader: what its lost parts wait for, or null if it has every part that should run there. */
-    static @Nullable String waitingFor(int shard, ShardMachine machine, Catalog catalog) {
+    /** For a shard's leader: what it waits for, or null if it has the parts that should run there and none that is newer. */
+    static @Nullable String waitingFor(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+        Set<String> present = new HashSet<>();
+        Set<String> unknown = new TreeSet<>();
+        for (StoredPart part : holdings.parts()) {
+            String name = part.connector();
+            Deployment deployment = catalog.deployments().get(name);
+            if (part.state() == StoredPart.State.IDLE || holdings.fence(name) > catalog.version()) {
+                continue;
+            }
+            if (deployment != null && Strays.shouldRun(shard, part, deployment)) {
+                present.add(name);
+            } else if (deployment == null || (deployment.stage().settled() && !Strays.isSuperseded(part, deployment))) {
+                unknown.add(name);
+            }
+        }
+        if (!unknown.isEmpty()) {
+            return "an operator to put back a later catalog, since this one has lost track of " + names(unknown)
+                    + "; or to undeploy what it lists of them and deploy them again, which gives up what they hold";
+        }
+        // An order that the view does not know of yet may have removed a part.
         List<String> lost = catalog.deployments().stream()
                 .filter(deployment -> deployment.stage() == Deployment.Stage.RUNNING
                         && deployment.layout().shards().contains(shard)
-                        && machine.hasLost(
-                                deployment.name(),
-                                deployment.layout().id(),
-                                catalog.deployments().stamp(deployment.name())))
+                        && !present.contains(deployment.name())
+                        && holdings.fence(deployment.name()) <= catalog.version())
                 .map(Deployment::name)
-                .sorted()
                 .toList();
-        if (lost.isEmpty()) {
-            return null;
-        }
-        String more = lost.size() > NAMES_SHOWN ? " and " + (lost.size() - NAMES_SHOWN) + " more" : "";
-        return "an operator to undeploy " + String.join(", ", lost.subList(0, Math.min(lost.size(), NAMES_SHOWN)))
-                + more + ", whose state on this shard is lost";
+        return lost.isEmpty() ? null : "an operator to undeploy " + names(lost) + ", whose state on this shard is lost";
+    }
+
+    private static String names(Collection<String> all) {
+        String more = all.size() > NAMES_SHOWN ? " and " + (all.size() - NAMES_SHOWN) + " more" : "";
+        return all.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", ")) + more;
     }
 }

@@ -17,6 +17,9 @@ public final class MoveOrders {
     /** Says where the part named {@code origin} is, and where it may go next. */
     public record Locate(Target target, int origin, int moves, int shard, int next) {}
 
+    /** Calls off the move number {@code moves} of the part named {@code origin}. */
+    public record TurnAway(Target target, int origin, int moves) {}
+
     /** For the source. */
     public record Send(Target target, int to) {}
 
@@ -46,7 +49,7 @@ public final class MoveOrders {
     public static final Method<Send, Progress> SEND = new Method<>("send", Send.class, Progress.class);
 
     public static final Method<Target, Boolean> KEEP = new Method<>("keep", Target.class, Boolean.class);
-    public static final Method<Target, Boolean> TURN_AWAY = new Method<>("turn-away", Target.class, Boolean.class);
+    public static final Method<TurnAway, Boolean> TURN_AWAY = new Method<>("turn-away", TurnAway.class, Boolean.class);
 
     private final Copies copies;
     private final Orders orders;
@@ -99,8 +102,10 @@ public final class MoveOrders {
                         orders.obey(target, (admin, done) -> admin.mover().keep(target.deployment(), done::complete)));
         calls.serve(
                 TURN_AWAY,
-                target -> orders.obey(
-                        target, (admin, done) -> admin.mover().turnAway(target.deployment(), done::complete)));
+                order -> orders.obey(
+                        order.target(),
+                        (admin, done) -> admin.mover()
+                                .turnAway(order.target().deployment(), order.origin(), order.moves(), done::complete)));
     }
 
     /** The clients shake hands while the load is judged. */

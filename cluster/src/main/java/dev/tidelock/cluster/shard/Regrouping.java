@@ -37,6 +37,9 @@ public final class Regrouping {
     public void serve(Calls calls) {
         calls.serve(MOVE, this::move);
         calls.serve(FORCE, force -> {
+            if (force.shard() == Shard.CATALOG) {
+                view.doubt();
+            }
             Waiting.result(copy(force.shard()).group().forceMembers(force.survivors()));
             return true;
         });

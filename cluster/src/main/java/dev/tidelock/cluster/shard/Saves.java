@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * When a server saves its view of the catalog. Which copies to run is saved before they start. The rest can be learned
- * again, and is saved at leisure: each save writes the whole view, and all servers hear of a change at about the same
+ * When a server saves its view of the catalog. Which copies to run is saved before they start. What runs on them is
+ * saved soon, since a catalog that is put back from a backup learns it from the views. The rest is saved at leisure: each save writes the whole view, and all servers hear of a change at about the same
  * time, so each picks a moment of its own.
  */
 final class Saves {
@@ -17,12 +17,17 @@ final class Saves {
     private static final Duration SPREAD_PER_SERVER = Duration.ofMillis(25);
     private static final int WIDER_WITHOUT_COPIES = 10;
 
+    /** Saves that cannot wait still take only a tenth of the time. */
+    private static final int REST_PER_SAVE = 9;
+
     private final String self;
     private final LongSupplier clockNanos;
     private long savedVersion;
     private long seenVersion;
     private boolean planned;
     private long dueNanos;
+    private long restedNanos;
+    private boolean partsChanged;
 
     Saves(String self, long savedVersion, LongSupplier clockNanos) {
         this.self = self;
@@ -30,6 +35,7 @@ final class Saves {
         this.clockNanos = clockNanos;
         seenVersion = savedVersion;
         dueNanos = clockNanos.getAsLong();
+        restedNanos = dueNanos;
     }
 
     boolean isDue(Catalog catalog, boolean hasCopies) {
@@ -45,8 +51,18 @@ final class Saves {
                     now + Math.max(0, dueNanos - now) + Waiting.anyUpTo(spread).toNanos();
         }
         boolean news = catalog.version() > seenVersion;
+        partsChanged = partsChanged || (news && hasCopies && changesParts(catalog));
         seenVersion = catalog.version();
-        return now - dueNanos >= 0 || (news && (savedVersion == 0 || hasNewDuties(catalog)));
+        return now - dueNanos >= 0
+                || (partsChanged && now - restedNanos >= 0)
+                || (news && (savedVersion == 0 || hasNewDuties(catalog)));
+    }
+
+    private boolean changesParts(Catalog catalog) {
+        return catalog.deployments().rows().values().stream()
+                .filter(row -> row.stamp() > seenVersion)
+                .flatMap(row -> row.value().layout().shards().stream())
+                .anyMatch(shard -> catalog.copies(shard).contains(self));
     }
 
     private boolean hasNewDuties(Catalog catalog) {
@@ -59,8 +75,12 @@ final class Saves {
     void save(Catalog catalog, DataFolder folder) throws IOException {
         if (catalog.version() > savedVersion) {
             planned = false;
-            dueNanos = clockNanos.getAsLong() + AT_MOST_EVERY.toNanos();
+            partsChanged = false;
+            long beganNanos = clockNanos.getAsLong();
+            dueNanos = beganNanos + AT_MOST_EVERY.toNanos();
             folder.save(catalog);
+            long now = clockNanos.getAsLong();
+            restedNanos = now + REST_PER_SAVE * (now - beganNanos);
             savedVersion = catalog.version();
         }
     }

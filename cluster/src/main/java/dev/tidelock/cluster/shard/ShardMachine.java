@@ -6,6 +6,7 @@ import dev.tidelock.automaton.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.replication.StateMachine;
@@ -43,6 +44,13 @@ final class ShardMachine implements StateMachine {
 
         /** See {@link StateMachine#mayBeReplaced}, also for the thread. */
         void mayEnd(List<String> others);
+    }
+
+    /** The parts, and the version of the catalog at which each connector last took an order, at one moment. */
+    record Holdings(List<StoredPart> parts, Map<String, Long> fences) {
+        long fence(String connector) {
+            return fences.getOrDefault(connector, 0L);
+        }
     }
 
     private final Leading leading;
@@ -98,11 +106,8 @@ final class ShardMachine implements StateMachine {
         return appliedBytes;
     }
 
-    /** Whether a part is missing, although no order since the catalog's version {@code stamp} can have removed it. */
-    synchronized boolean hasLost(String connector, long deployment, long stamp) {
-        return !state.hasPart(deployment)
-                && !current().hasPart(deployment)
-                && fences.getOrDefault(connector, 0L) <= stamp;
+    synchronized Holdings holdings() {
+        return new Holdings(current().parts(), new HashMap<>(fences));
     }
 
     @Override

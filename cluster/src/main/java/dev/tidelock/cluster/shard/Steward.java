@@ -150,7 +150,7 @@ public final class Steward implements AutoCloseable {
             if (confirmed) {
                 copies.destroyUnassigned(catalog);
             }
-            copies.startAssigned(catalog);
+            copies.startAssigned(catalog, confirmed);
             copies.all().forEach(Copy::shareHeap);
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
@@ -166,6 +166,7 @@ public final class Steward implements AutoCloseable {
             reports.forEach(report -> report.lagging().forEach(server -> leaders.announce(report.shard(), server)));
             gauges.sample(catalog, reports);
             copies.all().forEach(Copy::prepareForFailover);
+            copies.all().forEach(Copy::reviewStrays);
         }
         handovers.review(catalog);
         health = judge(catalog);

@@ -25,9 +25,9 @@ final class Departure {
     private static final long PATIENCE_MILLIS = 4000;
 
     final int target;
+    final PartStore store;
     private final Moves moves;
     private final Context context;
-    private final PartStore store;
     private final Whereabouts whereabouts;
     private final List<Consumer<Boolean>> waiters = new ArrayList<>();
     private final Chore pump;

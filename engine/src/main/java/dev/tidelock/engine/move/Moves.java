@@ -32,6 +32,9 @@ public final class Moves implements Mover {
         /** Takes a part to {@link Stage#LEFT}, and lets go of it. */
         void seal(long deployment);
 
+        /** Erases whatever this shard has of a deployment. */
+        void erase(long deployment);
+
         void relocate(long deployment, Effect.Locate location);
 
         /** What {@link #peers} gives may have changed. */
@@ -116,6 +119,7 @@ public final class Moves implements Mover {
     @Override
     public void expect(Part part, int moves, int source, Consumer<Boolean> running) {
         long deployment = part.deployment();
+        eraseStray(deployment, part.shard(), moves);
         LivePart resident = residents.find(deployment);
         Effect.Locate location = new Effect.Locate(part.shard(), moves, context.shard(), source);
         Arrival known = arrivals.get(deployment);
@@ -160,11 +164,12 @@ public final class Moves implements Mover {
     }
 
     @Override
-    public void turnAway(long deployment, Consumer<Boolean> dropped) {
+    public void turnAway(long deployment, int origin, int moves, Consumer<Boolean> dropped) {
         if (arrivals.containsKey(deployment)) {
             remove(deployment);
         }
-        boolean runs = residents.find(deployment) != null;
+        LivePart resident = residents.find(deployment);
+        boolean runs = resident != null && isStay(resident.store, origin, moves);
         context.afterCommit(() -> dropped.accept(!runs));
     }
 
@@ -173,6 +178,24 @@ public final class Moves implements Mover {
         listener = watcher;
         unheard.forEach(watcher);
         unheard.clear();
+    }
+
+    /**
+     * A log that was put back from a backup can have a part that has left since. It must make way for the one that comes,
+     * and never pass for it.
+     */
+    private void eraseStray(long deployment, int origin, int moves) {
+        LivePart resident = residents.find(deployment);
+        Departure departure = departures.get(deployment);
+        PartStore found = resident != null ? resident.store : departure != null ? departure.store : null;
+        if (found != null && !isStay(found, origin, moves)) {
+            residents.erase(deployment);
+        }
+    }
+
+    /** Whether it is the part named {@code origin}, after that move or a later one. */
+    private static boolean isStay(PartStore part, int origin, int moves) {
+        return part.location().origin() == origin && part.location().moves() >= moves;
     }
 
     void callOff(long deployment) {

@@ -7,11 +7,15 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KeptTakes;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Store;
+import dev.tidelock.model.Part;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A copy's committed state. */
@@ -46,8 +50,23 @@ public final class CommittedState implements ShardState {
     }
 
     @Override
-    public boolean hasPart(long deployment) {
-        return store.hasPart(deployment);
+    public List<StoredPart> parts() {
+        return store.parts().stream().map(CommittedState::describe).toList();
+    }
+
+    private static StoredPart describe(PartStore stored) {
+        Part part = stored.part();
+        StoredPart.State state = switch (stored.stage()) {
+            case RUNNING -> StoredPart.State.RUNNING;
+            case FROZEN -> StoredPart.State.FROZEN;
+            case FILLING, LEFT, DISCARDED -> StoredPart.State.IDLE;
+        };
+        return new StoredPart(
+                part.connector(),
+                part.deployment(),
+                part.shard(),
+                stored.location().moves(),
+                state);
     }
 
     @Override

@@ -76,7 +76,8 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Nullable
     PortEnd port(String connector, String port) {
-        for (AssembledPart part : byConnector.getOrDefault(connector, List.of())) {
+        // The latest first: a shard that was put back from a backup may still run an earlier one.
+        for (AssembledPart part : byConnector.getOrDefault(connector, List.of()).reversed()) {
             if (part.live.isRunning()) {
                 return part.port(port);
             }
@@ -136,6 +137,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         AssembledPart part = requireNonNull(parts.get(deployment));
         part.enter(Stage.LEFT);
         letGo(part);
+    }
+
+    @Override
+    public void erase(long deployment) {
+        remove(deployment, () -> {});
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.tidelock.replication.storage;
 
-import com.google.common.io.Closer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,7 +38,8 @@ public final class Log implements Closeable {
     private volatile long nextIndex;
 
     /** Takes over segments that follow one another, and are saved. */
-    Log(Disk disk, Path directory, long segmentBytes, RandomGenerator salts, List<Segment> found, long nextIndex) throws IOException {
+    Log(Disk disk, Path directory, long segmentBytes, RandomGenerator salts, List<Segment> found, long nextIndex)
+            throws IOException {
         this.disk = disk;
         this.directory = directory;
         this.segmentBytes = segmentBytes;

@@ -113,7 +113,8 @@ final class Relocator {
         private void turnAway() {
             this.<Boolean>ask(
                     to,
-                    (admin, answer) -> admin.mover().turnAway(part.deployment(), answer),
+                    (admin, answer) ->
+                            admin.mover().turnAway(part.deployment(), part.shard(), from.moves() + 1, answer),
                     _ -> locate(others(), from, from.shard(), () -> end("move is called off")));
         }
 

@@ -1,0 +1,254 @@
+package dev.tidelock.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.replication.storage.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Folders that are put back from a backup, beside others that are newer. */
+class RestoreTest {
+    private static final String QUEUE = "main(in, out) { fifo<8>(in, out) }";
+    private static final String[] SERVERS = {"a1", "b1", "c1"};
+    private static final String CATALOG = "groups/shard-0";
+    private static final String VIEW = "catalog.json.gz";
+
+    /** Long enough for a lone copy that nothing holds back to lead. */
+    private static final Duration A_START = Duration.ofSeconds(2);
+
+    @TempDir
+    Path directory;
+
+    private void backUp(TestCluster cluster, String server, String... paths) throws IOException {
+        cluster.stop(server);
+        for (String path : paths) {
+            TestCluster.copy(cluster.folder(server).resolve(path), backupOf(server, path));
+        }
+        cluster.start(server);
+    }
+
+    private void putBack(TestCluster cluster, String server, String... paths) throws IOException {
+        for (String path : paths) {
+            Disk.LOCAL.delete(cluster.folder(server).resolve(path));
+            TestCluster.copy(backupOf(server, path), cluster.folder(server).resolve(path));
+        }
+    }
+
+    private Path backupOf(String server, String path) throws IOException {
+        return Files.createDirectories(directory.resolve("backups")).resolve(server + "-" + path.replace('/', '-'));
+    }
+
+    private static void lose(TestCluster cluster, String path, String... servers) throws IOException {
+        for (String server : servers) {
+            cluster.stop(server);
+            Disk.LOCAL.delete(cluster.folder(server).resolve(path));
+        }
+    }
+
+    private static void put(TestCluster cluster, String connector, int seq) {
+        assertThat(new TestClient(cluster, connector, "in").putAt(seq, seq)).isEqualTo(TestClient.COMPLETED);
+    }
+
+    private static String take(TestCluster cluster, String connector, int seq) {
+        return new TestClient(cluster, connector, "out").takeAt(seq);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anOldCatalogLearnsWhatWasDeployedSinceAndReusesNoId(int size) throws IOException {
+        String[] servers = List.of(SERVERS).subList(0, size).toArray(String[]::new);
+        try (TestCluster cluster = TestCluster.start(directory, servers)) {
+            backUp(cluster, "a1", CATALOG);
+            cluster.awaitWhole();
+            cluster.deploy("orders", QUEUE, TestCluster.at("*", "a"));
+            put(cluster, "orders", 1);
+
+            lose(cluster, CATALOG, servers);
+            putBack(cluster, "a1", CATALOG);
+            cluster.start(servers);
+            cluster.awaitWhole();
+
+            for (String name : List.of("invoices", "parcels", "returns")) {
+                cluster.deploy(name, QUEUE, TestCluster.at("*", "a"));
+                put(cluster, name, 1);
+            }
+            assertThat(take(cluster, "orders", 1)).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void anOldCatalogLearnsFromAServerThatComesBackLate() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1")) {
+            // No shard may need it.
+            cluster.admin().drain(new Membership.Drain("d1", false));
+            TestCluster.await(() -> cluster.member("d1").holdsCopies(), holds -> !holds);
+            cluster.awaitWhole();
+            for (String server : SERVERS) {
+                backUp(cluster, server, CATALOG, VIEW);
+                cluster.awaitWhole();
+            }
+            cluster.deploy("orders", QUEUE, TestCluster.at("*", "a"));
+            put(cluster, "orders", 1);
+            TestCluster.await(
+                    () -> cluster.member("d1").admin().status(new Status(null)),
+                    status -> status.connectors().stream()
+                            .anyMatch(each -> each.state().equals("running")));
+
+            cluster.stop("d1");
+            lose(cluster, CATALOG, SERVERS);
+            for (String server : SERVERS) {
+                putBack(cluster, server, CATALOG, VIEW);
+            }
+            cluster.start(SERVERS);
+            TestCluster.await(() -> cluster.deploy("invoices", QUEUE, TestCluster.at("*", "a")), _ -> true);
+            cluster.start("d1");
+
+            cluster.awaitStatus(status -> status.connectors().size() == 2);
+            assertThat(take(cluster, "orders", 1)).isEqualTo("1");
+            put(cluster, "invoices", 1);
+        }
+    }
+
+    @Test
+    void aConnectorThatNoViewRemembersIsNamed() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
+            backUp(cluster, "a1", CATALOG, VIEW);
+            cluster.awaitWhole();
+            cluster.deploy("orders", QUEUE);
+            put(cluster, "orders", 1);
+
+            cluster.stop("a1");
+            putBack(cluster, "a1", CATALOG, VIEW);
+            cluster.start("a1");
+
+            cluster.awaitStatus(status ->
+                    String.valueOf(status.shards().getFirst().waitingFor()).contains("lost track of orders"));
+            cluster.deploy("orders", QUEUE);
+            cluster.awaitWhole();
+            assertThat(new TestClient(cluster, "orders", "in").put(7)).isEqualTo(TestClient.COMPLETED);
+            assertThat(take(cluster, "orders", 1)).isEqualTo("7");
+        }
+    }
+
+    @Test
+    void recoverKeepsWhatTheSurvivingLogsHaveAndTheViewsLack() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("queue", QUEUE, TestCluster.at("*", "a"));
+            for (String server : List.of("a1", "b1")) {
+                backUp(cluster, server, VIEW);
+                cluster.awaitWhole();
+            }
+            cluster.deploy("queue", QUEUE, TestCluster.at("*", "b"));
+            put(cluster, "queue", 1);
+            int shard = cluster.shardOf("queue", "in").id();
+
+            cluster.crash(SERVERS);
+            putBack(cluster, "a1", VIEW);
+            putBack(cluster, "b1", VIEW);
+            cluster.start("a1", "b1");
+            for (int id : List.of(0, shard)) {
+                TestCluster.await(() -> cluster.admin().recover(new Membership.Recover(id, "a1", true)), _ -> true);
+            }
+
+            assertThat(cluster.shardOf("queue", "out").id()).isEqualTo(shard);
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"move", "deploy"})
+    void anOldShardRevivesNoPartThatHasLeftIt(String way) throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("anchor", QUEUE, TestCluster.at("*", "a"));
+            String shard = "groups/shard-" + cluster.shardOf("anchor", "in").id();
+            cluster.deploy("queue", QUEUE);
+            send(cluster, way, "a1");
+            put(cluster, "queue", 1);
+            backUp(cluster, "a1", shard);
+            cluster.awaitWhole();
+            send(cluster, way, "b1");
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+            assertThat(new TestClient(cluster, "queue", "in").putAt(2, 2)).isEqualTo(TestClient.COMPLETED);
+
+            lose(cluster, shard, SERVERS);
+            putBack(cluster, "a1", shard);
+            cluster.start(SERVERS);
+            cluster.awaitWhole();
+            send(cluster, way, "a1");
+
+            assertThat(take(cluster, "queue", 2)).isEqualTo("2");
+        }
+    }
+
+    private static void send(TestCluster cluster, String way, String server) {
+        if (way.equals("move")) {
+            TestCluster.await(() -> cluster.admin().move(new Move("queue", server, false)), _ -> true);
+        } else {
+            TestCluster.await(
+                    () -> cluster.deploy("queue", QUEUE, TestCluster.at("*", server.substring(0, 1))), _ -> true);
+        }
+    }
+
+    @Test
+    void aDiskFromWhenAShardHadOneCopyWaitsForTheOthers() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
+            cluster.deploy("queue", QUEUE, new PlacementRule("*", "a", "site", false));
+            int shard = cluster.shardOf("queue", "in").id();
+            cluster.stop("a1");
+            cluster.reconfigure(0, SERVERS);
+            cluster.start(SERVERS);
+            cluster.awaitStatus(status -> status.catalog().copies().size() == 3 && status.underReplicated() == 1);
+            backUp(cluster, "a1", "");
+            cluster.start("a2", "a3");
+            cluster.awaitWhole();
+            put(cluster, "queue", 1);
+
+            cluster.crash("a1", "b1", "c1", "a2", "a3");
+            putBack(cluster, "a1", "");
+            cluster.start("a1");
+            Waiting.sleep(A_START);
+            assertThat(cluster.member("a1").leadership(shard)).isNull();
+
+            cluster.start("b1", "c1", "a2", "a3");
+            cluster.awaitWhole();
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void aDiskFromWhenRecoverHadLeftOneCopyWaitsForTheSeeds() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.crash(SERVERS);
+            cluster.start("a1");
+            TestCluster.await(() -> cluster.admin().recover(new Membership.Recover(0, "a1", true)), _ -> true);
+            cluster.stop("a1");
+            try (var files = new DataFolder(cluster.folder("a1"), "a1")) {
+                Catalog catalog = files.load();
+                assertThat(catalog.copies(0)).containsExactly("a1");
+            }
+
+            cluster.start("a1");
+            Waiting.sleep(A_START);
+            assertThat(cluster.status().catalog().leader()).isNull();
+
+            cluster.stop("a1");
+            cluster.reconfigure(0, "a1");
+            cluster.start("a1");
+            cluster.awaitStatus(status -> "a1".equals(status.catalog().leader()));
+        }
+    }
+}
