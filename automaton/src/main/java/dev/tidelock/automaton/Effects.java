@@ -10,9 +10,11 @@ import java.util.stream.IntStream;
 /** Tells a candidate as a {@link Step}. */
 final class Effects {
     private final Circuit circuit;
+    private final Ends ends;
     private final int[] deadLetterEnds;
 
-    Effects(Circuit circuit) {
+    Effects(Circuit circuit, Ends ends) {
+        this.ends = ends;
         this.circuit = circuit;
         deadLetterEnds = IntStream.range(0, circuit.ends)
                 .filter(end ->
@@ -20,10 +22,11 @@ final class Effects {
                 .toArray();
     }
 
-    /** Returns whether anyone could tell that the step has fired: it moves an item at an end, or changes a cell. A step that is {@linkplain #isTooLarge too large} counts as none. */
+    /** Returns whether anyone could tell that the step has fired: it moves an item at an end, or changes a cell. A step that is {@linkplain #isTooLarge too large}, or for which a cell has no room, counts as none. */
     boolean describe(Flow flow, Step step) {
         Colouring candidate = flow.colouring;
         boolean visible = false;
+        boolean fits = true;
         step.clear();
         for (int change = 0; change < candidate.changes(); change++) {
             int atom = candidate.drawnIn(change);
@@ -39,12 +42,17 @@ final class Effects {
                 }
             } else if (circuit.kind[atom] == Kind.RULES) {
                 for (int cell : circuit.rules(atom).rows[candidate.mode[atom]].cells) {
-                    step.use(cell, 0, candidate.nextCell[cell]);
-                    visible = visible || !Objects.equals(candidate.nextCell[cell], flow.view.cell(cell));
+                    Value next = candidate.nextCell[cell];
+                    step.use(cell, 0, next);
+                    visible = visible || !Objects.equals(next, flow.view.cell(cell));
+                    if (next != null && next.size() > ends.cellRoom(cell) && !next.equals(flow.view.cell(cell))) {
+                        candidate.reads.add(cell);
+                        fits = false;
+                    }
                 }
             }
         }
-        return visible && !isTooLarge(step);
+        return visible && fits && !isTooLarge(step);
     }
 
     /** Whether the step gives more to its sinks and cells than a step may. A value that several get counts once. */

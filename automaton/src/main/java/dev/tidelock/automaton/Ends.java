@@ -27,4 +27,9 @@ public interface Ends {
     /** The content of a ready cell; null if it is empty. */
     @Nullable
     Value cell(int end);
+
+    /** The size of the largest value for which a ready cell has memory. Its automaton is woken when that grows. */
+    default int cellRoom(int end) {
+        return Integer.MAX_VALUE;
+    }
 }

@@ -45,7 +45,7 @@ final class SearchAutomaton implements Automaton {
         overruled = (judge == null || outlets == null) ? null : new Overruled(circuit, judge, outlets);
         seeds = new Seeds(circuit, ages, this::open);
         search = new Search(circuit, view, preferences, true, effort);
-        effects = new Effects(circuit);
+        effects = new Effects(circuit, seen);
         changed = new IntSet(circuit.atoms);
         wakeOrigins();
     }
@@ -273,6 +273,11 @@ final class SearchAutomaton implements Automaton {
         @Override
         public boolean ready(int end) {
             return ends.ready(end);
+        }
+
+        @Override
+        public int cellRoom(int end) {
+            return ends.cellRoom(end);
         }
 
         @Override

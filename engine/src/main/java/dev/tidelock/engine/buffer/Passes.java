@@ -98,6 +98,10 @@ final class Passes {
     private static boolean needsPass(Region region) {
         return !region.hasPass
                 && region.own.ends.stream().anyMatch(end -> end.kind() == End.Kind.POP && end.free > 0)
-                && region.own.ends.stream().anyMatch(end -> end.kind() != End.Kind.POP && ((OwnEnd) end).isOverLimit());
+                && region.own.ends.stream().anyMatch(Passes::lacksMemory);
+    }
+
+    private static boolean lacksMemory(LiveEnd end) {
+        return end.cellRoom() < Integer.MAX_VALUE || (end.kind() == End.Kind.PUSH && ((OwnEnd) end).isOverLimit());
     }
 }

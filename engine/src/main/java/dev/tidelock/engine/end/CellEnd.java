@@ -5,8 +5,11 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.model.Value;
 
-/** A memory cell. If its shard has no room at all, an empty one takes part in no step. */
+/** A memory cell. If its shard has no room at all, an empty one takes part in no step, and any other in none that makes it larger. */
 public final class CellEnd extends OwnEnd {
+    /** Any cell may have so much, so that counters and the like go on. */
+    private static final int SMALL_BYTES = 256;
+
     private final Weight weight = new Weight();
 
     public CellEnd(EndStore store, Region region, int index) {
@@ -22,6 +25,22 @@ public final class CellEnd extends OwnEnd {
     @Override
     public boolean isOverLimit() {
         return weight.isOverLimit() && store.content() == null;
+    }
+
+    @Override
+    public int cellRoom() {
+        if (!weight.isOverLimit()) {
+            return Integer.MAX_VALUE;
+        }
+        Value content = store.content();
+        // Replacing a value that others hold too frees nothing.
+        return Math.max(SMALL_BYTES, content == null || content.isShared() ? 0 : content.size());
+    }
+
+    /** A step that only lacks memory is no reason to lose an item. */
+    @Override
+    protected boolean isKnown() {
+        return !weight.isOverLimit();
     }
 
     @Override
@@ -44,6 +63,12 @@ public final class CellEnd extends OwnEnd {
 
         @Override
         protected boolean isOverOwnLimit() {
+            return false;
+        }
+
+        /** It holds one value, so it is no hoarder. */
+        @Override
+        protected boolean hasAllowance() {
             return false;
         }
 

@@ -128,6 +128,11 @@ public abstract class LiveEnd {
         return uses > 0 ? heldContent : settledContent();
     }
 
+    /** The size of the largest value for which a cell has memory. */
+    public int cellRoom() {
+        return Integer.MAX_VALUE;
+    }
+
     public boolean isHeld() {
         return uses + reasons > 0;
     }

@@ -23,6 +23,7 @@ final class MirrorEnd extends LiveEnd {
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
     private boolean certain;
+    private int cellRoom = Integer.MAX_VALUE;
     private boolean wanted;
 
     /**
@@ -41,6 +42,7 @@ final class MirrorEnd extends LiveEnd {
     void update(Messages.EndOffer offer) {
         blocked = offer.getBlocked();
         certain = offer.getCertain();
+        cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
         offeredOwner = offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
         heldFromBefore &= offeredOwner != null;
@@ -82,6 +84,11 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public @Nullable Value settledContent() {
         return content;
+    }
+
+    @Override
+    public int cellRoom() {
+        return cellRoom;
     }
 
     @Override

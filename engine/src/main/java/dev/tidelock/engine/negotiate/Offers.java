@@ -179,6 +179,9 @@ final class Offers {
             hurry(Urgency.SOON);
         }
         end.offeredWanted = offer.getWanted();
+        if (end.cellRoom() < Integer.MAX_VALUE) {
+            offer.setCellRoom(end.cellRoom());
+        }
         if (end.offeredBlocked != offer.getBlocked()) {
             hurry(Urgency.NOW);
         }

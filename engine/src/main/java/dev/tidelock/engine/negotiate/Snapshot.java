@@ -28,7 +28,8 @@ final class Snapshot implements Ends {
             boolean free,
             long since,
             List<Head> heads,
-            @Nullable Value cell) {}
+            @Nullable Value cell,
+            int cellRoom) {}
 
     private final View view;
     private final List<State> states;
@@ -41,6 +42,11 @@ final class Snapshot implements Ends {
     @Override
     public boolean ready(int end) {
         return states.get(end).ready();
+    }
+
+    @Override
+    public int cellRoom(int end) {
+        return states.get(end).cellRoom();
     }
 
     @Override
@@ -89,7 +95,7 @@ final class Snapshot implements Ends {
         State then = states.get(end);
         boolean same = view.end(end).kind().source()
                 ? then.heads().get(choice).waits()
-                : Objects.equals(then.cell(), content(end));
+                : Objects.equals(then.cell(), content(end)) && then.cellRoom() <= view.cellRoom(end);
         return same && view.ready(end);
     }
 
@@ -118,7 +124,13 @@ final class Snapshot implements Ends {
             heads.add(new Head(lane, lane.cursor, lane.item(lane.cursor)));
         }
         return new State(
-                view.ready(index), view.certain(index), !view.drops(index), view.since(index), heads, content(index));
+                view.ready(index),
+                view.certain(index),
+                !view.drops(index),
+                view.since(index),
+                heads,
+                content(index),
+                view.cellRoom(index));
     }
 
     private @Nullable Value content(int end) {

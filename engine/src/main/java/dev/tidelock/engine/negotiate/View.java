@@ -77,6 +77,11 @@ final class View implements Ends {
     }
 
     @Override
+    public int cellRoom(int end) {
+        return ends[end].cellRoom();
+    }
+
+    @Override
     public boolean drops(int end) {
         return !ends[end].isWanted();
     }

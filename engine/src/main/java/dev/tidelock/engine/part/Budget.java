@@ -284,6 +284,11 @@ public final class Budget {
 
         protected abstract boolean isOverOwnLimit();
 
+        /** Whether it must wait when it holds much and the shard is past its limit, though not yet closed. */
+        protected boolean hasAllowance() {
+            return true;
+        }
+
         /** Whether others could never get rid of what they hold if this occupant took nothing even when empty. */
         protected abstract boolean makesRoom();
 
@@ -331,7 +336,7 @@ public final class Budget {
         }
 
         private boolean isOverAllowance() {
-            return (account.isClosed(kind) && !makesRoom()) || !account.allows(kind, heapBytes);
+            return (account.isClosed(kind) && !makesRoom()) || (hasAllowance() && !account.allows(kind, heapBytes));
         }
     }
 }

@@ -148,6 +148,33 @@ class MemoryTest {
         drain(cluster, "out", 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=1", "out=1"})
+    void cellsStopGrowingAtACeilingAndCanStillBeReadAndMadeSmaller(String elsewhere) {
+        String placement = IntStream.rangeClosed(1, 50)
+                .mapToObj(index -> "in[%1$d]=%2$d out[%1$d]=%3$d m[%1$d]=0 n[%1$d]=0"
+                        .formatted(index, elsewhere.equals("in=1") ? 1 : 0, elsewhere.equals("out=1") ? 1 : 0))
+                .collect(joining(" "));
+        Lockstep cluster = limited(
+                "(in[1..50], out[1..50]) { for i = 1..50 { sync(in[i], m[i]) variable(m[i], n[i]) sync(n[i], out[i]) } }",
+                placement);
+        List<Service> writers = each(50, index -> cluster.open("in[" + index + "]"));
+        writers.forEach(writer -> writer.put(Service.item(0)));
+        for (Service writer : writers) {
+            writer.put(text(MEBIBYTE));
+            cluster.run(20);
+        }
+        assertThat(completions(writers) - 50).isBetween(10, CEILING_MEBIBYTES);
+
+        Service reader = cluster.open("out[50]");
+        reader.take();
+        assertThat(reader.hears()).containsExactly("1 completed");
+        assertThat(reader.taken).containsExactly(Service.item(0));
+
+        writers.forEach(writer -> writer.put(Service.item(1)));
+        cluster.runUntil(2000, () -> completions(writers) == 3 * 50);
+    }
+
     @Test
     void aReaderThatOnlyPollsGetsItsCopy() {
         Lockstep cluster = fanOfCopies(3);
