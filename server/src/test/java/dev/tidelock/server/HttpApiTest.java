@@ -94,6 +94,19 @@ class HttpApiTest {
     }
 
     @Test
+    void aPageOfLargeOutcomesIsShortAndTheNextGoesOnFromIt() {
+        deployFifo("pages");
+        for (int seq = 1; seq <= 4; seq++) {
+            put("pages/in", seq, "'" + "x".repeat(700_000) + "'");
+            take("pages/out", seq);
+        }
+        assertThat(post("resume", "pages/out", "'after': 0").json().get("kept").findValuesAsText("seq"))
+                .containsExactly("1", "2");
+        assertThat(post("resume", "pages/out", "'after': 2").json().get("kept").findValuesAsText("seq"))
+                .containsExactly("3", "4");
+    }
+
+    @Test
     void aRestartedClientLearnsItsNextSeqAndKeptItems() {
         deployFifo("back");
         for (int seq = 1; seq <= 3; seq++) {

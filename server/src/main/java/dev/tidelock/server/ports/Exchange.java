@@ -15,10 +15,14 @@ final class Exchange {
     /** The result if this server does not lead the shard, in which case nothing was done. */
     static final Response NOT_HERE = Response.getDefaultInstance();
 
+    /** A recall is answered with only its first outcomes once they are so large, since each is copied on its way. */
+    private static final int RECALLED_BYTES = 1 << 20;
+
     private final Request request;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private final Response.Builder heard = Response.newBuilder();
     private final int operations;
+    private long recalledBytes;
 
     private Exchange(Request request) {
         this.request = request;
@@ -49,8 +53,12 @@ final class Exchange {
     }
 
     private void hear(Response response) {
+        if (result.isDone()) {
+            return;
+        }
         heard.mergeFrom(response);
-        if (isAnswered()) {
+        recalledBytes += request.hasRecall() ? response.getSerializedSize() : 0;
+        if (isAnswered() || recalledBytes > RECALLED_BYTES) {
             result.complete(heard.clearError().clearRedirect().build());
         } else if (heard.hasError() || heard.hasRedirect()) {
             result.complete(heard.build());
