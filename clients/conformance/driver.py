@@ -7,6 +7,8 @@ A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fi
     open {session, kind, port, client?, startingAt?, window?, keepOutcomes?}
     put {session, value, timeoutMs?}, take {session, timeoutMs?}, repeat {session, seq, timeoutMs?}: one outcome
     submit {session, values}: starts puts; outcomes: waits for all that were started
+    enqueue {session, value}: starts a put that finds no room; takes {session, count, timeoutMs?}: starts takes
+    abandon {session}: stops waiting for a take, as its language allows; a promise of TypeScript cannot be given up
     kept {session}: lists a writer's kept outcomes
     consume {session, count}: subscribes, acknowledges each item and lists the outcomes
     acknowledge {session, seq}, cancel {session}, save {session}, close {session}

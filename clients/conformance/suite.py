@@ -11,7 +11,7 @@ from cluster import Cluster
 from driver import DRIVERS, Driver, Json, Rejected
 
 _Case = TypeVar("_Case", bound="Case")
-_LANES = 150
+_LANES = 220
 
 _running = ExitStack()
 atexit.register(_running.close)

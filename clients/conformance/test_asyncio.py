@@ -1,4 +1,4 @@
-"""What only the Python client can meet: a caller that is cancelled, sessions that rest, and a loop that ends."""
+"""What only the Python client can meet: a caller that is cancelled, sessions that rest, a signal, a loop that ends."""
 
 import asyncio
 import subprocess
@@ -57,6 +57,10 @@ class Asyncio(unittest.IsolatedAsyncioTestCase):
 
     def test_a_process_outlives_a_loop_that_had_many_sessions(self) -> None:
         program = [PYTHON, str(CLIENTS / "conformance/drivers/end_a_loop.py"), self.cluster.new_queue()[0]]
+        subprocess.run(program, env=self.cluster.environment, timeout=PATIENCE_SECONDS, check=True)
+
+    def test_a_signal_handler_may_close_a_blocking_reader(self) -> None:
+        program = [PYTHON, str(CLIENTS / "conformance/drivers/close_in_a_signal.py"), self.cluster.new_queue()[1]]
         subprocess.run(program, env=self.cluster.environment, timeout=PATIENCE_SECONDS, check=True)
 
     def test_a_worker_that_is_cancelled_as_its_loop_ends_saves_done(self) -> None:

@@ -56,9 +56,24 @@ class Tokens(Case):
         self._revoke(second["id"])
         for writer in writers:
             writer.call("submit", values=[as_json("b")])
+        for writer in writers:
+            with self.subTest(writer.driver.language):
+                # The put is in doubt if it was the request that ended the stream.
+                (put,) = writer.driver.call("outcomes")
+                self.assertRegex(f"{put['error']}: {put['message']}", "^(UNAUTHENTICATED|CLOSED): .*revoked")
+                with self.rejects("UNAUTHENTICATED"):
+                    writer.put("c")
+
+    def test_a_put_that_was_sent_is_in_doubt_when_its_token_ends(self) -> None:
+        issued = json.loads(self.cluster.token("--client=*", "--put=*", "--json"))
+        for driver in self.drivers:
+            writer = self.cluster.connect(driver, token=issued["token"]).writer(self.cluster.new_meeting()[0])
+            writer.call("submit", values=[as_json("waits")])
+            self.assertEqual(writer.put("is sent after it", timeoutMs=0)["outcome"], "unknown")
+        self._revoke(issued["id"])
         for driver in self.drivers:
             with self.subTest(driver.language):
-                self.assertEqual(field("error", driver.call("outcomes")), ["UNAUTHENTICATED"])
+                self.assertEqual(field("error", driver.call("outcomes")), ["CLOSED"])
 
     def _revoke(self, token_id: str) -> None:
         for server in (self.cluster.folder / "tidelock-credentials/servers").iterdir():

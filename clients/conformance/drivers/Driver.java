@@ -81,6 +81,13 @@ public final class Driver {
             case "repeat" -> reply = describe(((PortWriter) session).repeat(seq, timeout));
             case "kept" -> reply = ((PortWriter) session).keptOutcomes().stream().map(Driver::describe).toList();
             case "submit" -> command.get("values").forEach(value -> submit((PortWriter) session, payload(value)));
+            case "enqueue" -> enqueue((PortWriter) session, payload(command.get("value")));
+            case "takes" -> {
+                for (int i = 0; i < count; i++) {
+                    start(((PortReader) session).takeAsync(timeout));
+                }
+            }
+            case "abandon" -> ((PortReader) session).takeAsync().cancel(true);
             case "outcomes" -> {
                 reply = started.stream().map(CompletableFuture::join).toList();
                 started.clear();
@@ -106,7 +113,8 @@ public final class Driver {
     }
 
     private void connect(JsonNode command) {
-        cluster.close();
+        // What an earlier test left unsaved is no concern of this one.
+        cluster.closeAsync().exceptionally(unsaved -> null).join();
         String authority = command.get("authority").asText();
         String token = command.get("token").asText();
         ClusterOptions options = ClusterOptions.of(command.get("cluster").asText())
@@ -149,7 +157,20 @@ public final class Driver {
     }
 
     private void submit(PortWriter writer, Payload value) {
-        started.add(writer.putAsync(value).thenApply(Driver::describe).exceptionally(Driver::failure));
+        start(writer.putAsync(value));
+    }
+
+    private void start(CompletableFuture<Outcome> operation) {
+        started.add(operation.thenApply(Driver::describe).exceptionally(Driver::failure));
+    }
+
+    private void enqueue(PortWriter writer, Payload value) throws InterruptedException {
+        Thread[] caller = new Thread[1];
+        start(CompletableFuture.supplyAsync(() -> writer.put(value), task -> caller[0] = new Thread(task)));
+        caller[0].start();
+        while (caller[0].getState() != Thread.State.TIMED_WAITING && caller[0].isAlive()) {
+            Thread.sleep(1);
+        }
     }
 
     private void iterate(PortReader reader, int count, Consumer<Outcome> handle) throws InterruptedException {

@@ -65,7 +65,8 @@ async function iterate(command: Command, handle: (taken: Taken) => void): Promis
 
 const commands: Record<string, (command: Command) => unknown> = {
   async connect(command) {
-    await cluster?.close();
+    // What an earlier test left unsaved is no concern of this one.
+    await cluster?.close().catch(failure);
     const { tokenFile } = command;
     const token = tokenFile === undefined ? command.token : () => readFileSync(tokenFile, "utf8");
     cluster = connect({ ...command, addresses: command.cluster, token });
@@ -83,6 +84,13 @@ const commands: Record<string, (command: Command) => unknown> = {
   kept: async (command) => (await writer(command).keptOutcomes()).map(describe),
   submit(command) {
     for (const value of command.values) started.push(writer(command).put(toValue(value)).then(describe, failure));
+  },
+  enqueue(command) {
+    started.push(writer(command).put(toValue(command.value)).then(describe, failure));
+  },
+  takes(command) {
+    for (let left = command.count; left > 0; left--)
+      started.push(reader(command).take(command).then(describe, failure));
   },
   outcomes: () => Promise.all(started.splice(0)),
   async consume(command) {

@@ -3,9 +3,12 @@
 import asyncio
 import inspect
 import json
+import signal
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -44,9 +47,12 @@ class Driver:
         self.cluster: Any = None
         self.sessions: dict[str, Any] = {}
         self.started: list[Any] = []
+        self.threads = ThreadPoolExecutor(32)
 
     async def connect(self, command: Json) -> None:
-        await self.disconnect(command)
+        # What an earlier test left unsaved is no concern of this one.
+        with suppress(TidelockError):
+            await self.disconnect(command)
         self.cluster = (tidelock.connect if self.blocking else tidelock.aio.connect)(
             command["cluster"],
             authority=command["authority"],
@@ -90,6 +96,37 @@ class Driver:
         writer = self.sessions[command["session"]]
         self.started += [await result_of(writer.submit(to_value(value))) for value in command["values"]]
 
+    async def enqueue(self, command: Json) -> None:
+        writer = self.sessions[command["session"]]
+        self._start(writer.put, to_value(command["value"]))
+        while not writer._session.putters.backlog:
+            await asyncio.sleep(0.001)
+
+    async def takes(self, command: Json) -> None:
+        timeout = command["timeoutMs"] / 1000 if "timeoutMs" in command else None
+        reader = self.sessions[command["session"]]
+
+        def waiting() -> set[object]:
+            with reader._session.lock:
+                return set(reader._session.takers._waiting)
+
+        for _ in range(command["count"]):
+            earlier = waiting()
+            self._start(reader.take, timeout)
+            while not (self.started[-1].done() or waiting() - earlier):
+                await asyncio.sleep(0.001)
+
+    async def abandon(self, command: Json) -> None:
+        def give_up(*_: object) -> None:
+            raise asyncio.TimeoutError
+
+        reader = self.sessions[command["session"]]
+        with suppress(asyncio.TimeoutError):
+            if self.blocking:
+                signal.signal(signal.SIGALRM, give_up)
+                signal.setitimer(signal.ITIMER_REAL, 0.2)
+            await asyncio.wait_for(result_of(reader.take()), 0.05)
+
     async def outcomes(self, _: Json) -> list[Json]:
         started, self.started = self.started, []
         described = []
@@ -130,6 +167,12 @@ class Driver:
 
     async def clock(self, _: Json) -> Json:
         return {"cpuSeconds": time.process_time()}
+
+    def _start(self, call: Callable[[Any], Any], argument: object) -> None:
+        if self.blocking:
+            self.started.append(self.threads.submit(call, argument))
+        else:
+            self.started.append(asyncio.create_task(call(argument)))
 
     async def _timed_call(self, command: Json, method: str, *arguments: object) -> Json:
         timeout = command["timeoutMs"] / 1000 if "timeoutMs" in command else None

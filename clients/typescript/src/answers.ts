@@ -1,21 +1,30 @@
-import { TidelockError } from "./errors.js";
-import { MAX_WINDOW } from "./options.js";
-import { type Completed, Payload, type Taken } from "./values.js";
-import { Operation, type Window, type Word } from "./window.js";
+import { inDoubt, TidelockError } from "./errors.js";
+import { type Completed, Payload, type Taken, type Unknown } from "./values.js";
+import type { Call, Operation, Window, Word } from "./window.js";
 import { type CompletedRun, type NotCompleted, toError, toNumber, toStepId } from "./wire.js";
 
-/** Applies the cluster's answers to a window, and tells the callers. */
+/** Passes words on to the callers. */
+export interface Listener {
+  onUnknown(call: Call, unknown: Unknown): void;
+  /** Completions come in order of seq. */
+  onLastWord(seq: number, call: Call | undefined, word: Word): void;
+}
+
+/** Applies the cluster's answers to a window, and reports how each operation ends. */
 export class Answers {
-  /** Operations whose callers were told "unknown". */
-  readonly unheard = new Map<number, Operation>();
+  /** Why the session can start nothing more, if a rejection has left a gap in its numbers. */
+  gapError: TidelockError | undefined;
+  #gapSeq = 0;
   readonly #window: Window;
   readonly #puts: boolean;
+  readonly #listener: Listener;
   /** Every operation below this is reported. */
   #reportFrom = 0;
 
-  constructor(window: Window, puts: boolean) {
+  constructor(window: Window, puts: boolean, listener: Listener) {
     this.#window = window;
     this.#puts = puts;
+    this.#listener = listener;
   }
 
   settledThrough(): number {
@@ -43,27 +52,26 @@ export class Answers {
     return bytes;
   }
 
-  /** Returns whether the operation has to be sent again, and throws if the session cannot go on. */
+  /** Returns whether the operation has to be sent again. */
   notCompleted(answer: NotCompleted, nowMs: number): boolean {
     const seq = toNumber(answer.seq);
     const operation = this.#waiting(seq);
     if (operation === undefined) return false;
     if (typeof answer.refused === "string") {
-      if (operation.inherited && operation.caller !== undefined && !this.#puts) {
-        // The timeout that ran out was an earlier caller's.
-        this.#window.add(new Operation(undefined, operation.caller, operation.giveUpAtMs));
-        operation.caller = undefined;
-      }
       this.#end(operation, { outcome: "refused", seq, reason: answer.refused });
+      return false;
+    }
+    if (this.gapError && seq > this.#gapSeq) {
+      this.#fail(operation, this.gapError);
       return false;
     }
     if (answer.rejected) {
       const error = toError(answer.rejected);
       if (error.code !== "TOO_MANY") {
-        this.#reject(operation, error);
+        this.#reject(operation, error, nowMs);
         return false;
       }
-    } else if (nowMs >= operation.deadlineMs && !operation.inherited) {
+    } else if (nowMs >= operation.deadlineMs) {
       this.#tellUnknown(operation, answer.unknown ?? "");
     }
     this.#window.sendAgain(operation);
@@ -75,31 +83,53 @@ export class Answers {
     let timed = false;
     for (const operation of this.#window.operations.values()) {
       if (nowMs >= operation.giveUpAtMs) this.#tellUnknown(operation, reason);
-      timed ||= operation.caller !== undefined && operation.giveUpAtMs !== Infinity;
+      timed ||= !operation.reported && operation.giveUpAtMs !== Infinity;
     }
     return timed;
   }
 
+  /** What was sent may have happened. An item behind a take in doubt stays kept, so that none comes out of order. */
   failAll(error: TidelockError): void {
+    const doubt = inDoubt(error);
     for (const operation of this.#window.operations.values()) {
-      operation.word ??= error;
+      if (operation.reported) continue;
+      if (operation.word === undefined || !this.#puts) {
+        operation.word = operation.firstSentAtMs === undefined ? error : doubt;
+      }
       this.#report(operation, operation.word);
     }
   }
 
-  #reject(operation: Operation, error: TidelockError): void {
+  #reject(operation: Operation, error: TidelockError, nowMs: number): void {
     if (error.code === "GONE" || error.code === "CONFLICT") {
       this.#end(operation, error);
       return;
     }
-    // The seq is still free, and the cluster holds every later operation until it is used.
+    this.#fail(operation, error);
+    if (operation.seq === this.#window.next - 1) {
+      this.#window.retractNewest();
+      return;
+    }
+    // The seq is still free, and the cluster would hold every later operation until someone used it. So each that was
+    // sent goes again with no time left, and fails when the cluster says that it has let go of it.
+    const why = `no operation after seq ${operation.seq} happened, because of it: ${error.message}`;
+    this.gapError = new TidelockError(error.code, why);
+    this.#gapSeq = operation.seq;
+    for (const later of this.#window.operations.values()) {
+      if (later.seq < operation.seq || later.word !== undefined) continue;
+      if (later.firstSentAtMs === undefined) {
+        this.#fail(later, this.gapError);
+      } else {
+        later.expire(nowMs);
+        this.#window.sendAgain(later);
+      }
+    }
+  }
+
+  /** Its seq stays unused, so done must not pass it. */
+  #fail(operation: Operation, error: TidelockError): void {
     this.#window.settle(operation, error);
     this.#report(operation, error);
-    if (operation.seq !== this.#window.next - 1) {
-      const message = `no operation after seq ${operation.seq} happened, because of it: ${error.message}`;
-      throw new TidelockError(error.code, message);
-    }
-    this.#window.retractNewest();
   }
 
   #end(operation: Operation, word: Word): void {
@@ -113,7 +143,7 @@ export class Answers {
     const window = this.#window;
     for (this.#reportFrom = Math.max(this.#reportFrom, window.first); this.#reportFrom < window.next; ) {
       const operation = window.operations.get(this.#reportFrom);
-      if (operation !== undefined) {
+      if (operation !== undefined && !operation.reported) {
         if (operation.word === undefined) return;
         this.#report(operation, operation.word);
         if (this.#puts) window.release(operation.seq);
@@ -124,19 +154,13 @@ export class Answers {
 
   #report(operation: Operation, word: Word): void {
     operation.reported = true;
-    operation.caller?.(word);
-    operation.caller = undefined;
+    this.#listener.onLastWord(operation.seq, operation.call, word);
   }
 
   #tellUnknown(operation: Operation, reason: string): void {
-    if (operation.caller === undefined) return;
-    operation.caller({ outcome: "unknown", seq: operation.seq, reason });
-    operation.caller = undefined;
-    this.unheard.set(operation.seq, operation);
-    for (const oldest of this.unheard.keys()) {
-      if (this.unheard.size <= 2 * MAX_WINDOW) break;
-      this.unheard.delete(oldest);
-    }
+    if (operation.call === undefined || operation.reported || operation.giveUpAtMs === Infinity) return;
+    operation.giveUpAtMs = Infinity;
+    this.#listener.onUnknown(operation.call, { outcome: "unknown", seq: operation.seq, reason });
   }
 
   #waiting(seq: number): Operation | undefined {

@@ -1,5 +1,4 @@
 import type { TidelockError } from "./errors.js";
-import type { Window } from "./window.js";
 import type { Request } from "./wire.js";
 
 /** Beyond these, done goes at once, to keep well within what the cluster keeps for a client. */
@@ -14,16 +13,15 @@ interface Waiter {
 
 /** How far a session's `done` has been sent and saved. */
 export class Done {
-  /** There is nothing to say until this seq is released. */
-  firstSeq = Infinity;
   bytesTaken = 0;
-  readonly #window: Window;
+  /** The highest seq whose outcome nobody needs any more, or 0. */
+  readonly #released: () => number;
   #waiters: Waiter[] = [];
   #sent = 0;
   #saved = 0;
 
-  constructor(window: Window) {
-    this.#window = window;
+  constructor(released: () => number) {
+    this.#released = released;
   }
 
   isUnsent(): boolean {
@@ -71,10 +69,5 @@ export class Done {
 
   fail(error: TidelockError): void {
     for (const waiter of this.#waiters) waiter.reject(error);
-  }
-
-  /** The highest seq whose outcome nobody needs any more, or 0. */
-  #released(): number {
-    return this.#window.first <= this.firstSeq ? 0 : this.#window.first - 1;
   }
 }

@@ -11,11 +11,11 @@ export type Code =
   | "CONFLICT"
   | "TOO_LARGE"
   | "TOO_MANY"
-  // Another session resumed under this client's name.
+  // Another session resumed under this client's name. Unanswered operations may or may not have happened.
   | "SUPERSEDED"
   | "FORGOTTEN"
   | "UNREACHABLE"
-  // The session was closed. Unanswered operations may or may not have happened.
+  // The session has ended. Unanswered operations may or may not have happened.
   | "CLOSED"
   | "INTERNAL";
 
@@ -29,4 +29,10 @@ export class TidelockError extends Error {
   ) {
     super(message);
   }
+}
+
+/** What the end of a session by this error means for an operation that was sent and not answered. */
+export function inDoubt(error: TidelockError): TidelockError {
+  if (["SUPERSEDED", "FORGOTTEN", "UNREACHABLE", "CLOSED"].includes(error.code)) return error;
+  return new TidelockError("CLOSED", `the session ended before the outcome was known: ${error.message}`);
 }

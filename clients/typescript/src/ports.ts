@@ -3,7 +3,7 @@ import { readKeptPuts } from "./kept.js";
 import type { Session } from "./session.js";
 import { Subscription } from "./subscription.js";
 import { type Completed, type Outcome, type Refused, type Taken, type TakeOutcome, toPayload } from "./values.js";
-import { type Caller, Operation } from "./window.js";
+import { Call, type Caller } from "./window.js";
 import { toNumber } from "./wire.js";
 
 export interface CallOptions {
@@ -12,17 +12,12 @@ export interface CallOptions {
 }
 
 /** Runs `start`, and settles as the operation that it started does. */
-function call<Result extends Outcome>(
-  options: CallOptions | undefined,
-  start: (caller: Caller, deadlineMs: number) => void,
-): Promise<Result> {
+function call<Result extends Outcome>(options: CallOptions | undefined, start: (call: Call) => void): Promise<Result> {
   return new Promise((resolve, reject) => {
     const timeoutMs = options?.timeoutMs;
     if (Number.isNaN(timeoutMs)) throw new RangeError("the timeout is not a number");
-    start(
-      (word) => (word instanceof TidelockError ? reject(word) : resolve(word as Result)),
-      timeoutMs === undefined ? Infinity : performance.now() + timeoutMs,
-    );
+    const caller: Caller = (word) => (word instanceof TidelockError ? reject(word) : resolve(word as Result));
+    start(new Call(caller, timeoutMs === undefined ? Infinity : performance.now() + timeoutMs));
   });
 }
 
@@ -76,7 +71,10 @@ abstract class PortSession {
     return this.session.saveDone();
   }
 
-  /** Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds. */
+  /**
+   * Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds, and fails if
+   * a durable name's done may not be saved.
+   */
   close(): Promise<void> {
     return this.session.close();
   }
@@ -90,19 +88,12 @@ abstract class PortSession {
 export class Writer extends PortSession {
   /** Puts a `Uint8Array` as opaque bytes, a `Payload` as it is, and anything else as JSON. */
   put(value: unknown, options?: CallOptions): Promise<Outcome> {
-    return call(options, (caller, deadlineMs) =>
-      this.session.submit(new Operation(toPayload(value), caller, deadlineMs)),
-    );
+    return call(options, (put) => this.session.put(toPayload(value), put));
   }
 
   /** Waits again for a put whose outcome was unknown. Putting the value again could double it. */
   repeat(seq: number, options?: CallOptions): Promise<Outcome> {
-    return call(options, (caller, deadlineMs) => {
-      const operation = this.session.answers.unheard.get(seq);
-      if (operation === undefined) throw new RangeError(`put ${seq} on ${this.port} did not end as unknown`);
-      if (operation.caller) throw new RangeError(`put ${seq} on ${this.port} is being repeated already`);
-      this.session.inherit(operation, caller, deadlineMs);
-    });
+    return call(options, (repeat) => this.session.repeat(seq, repeat));
   }
 
   /** The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them. */
@@ -116,17 +107,11 @@ export class Reader extends PortSession implements AsyncIterable<Taken> {
   #subscription: Subscription | undefined;
 
   take(options?: CallOptions): Promise<TakeOutcome> {
-    return call(options, (caller, deadlineMs) => {
+    return call(options, (take) => {
       if (this.#subscription) {
         throw new Error(`the reader of ${this.port} has been iterated, so its items go to the iteration`);
       }
-      this.session.requireOpen();
-      const earlier = this.#oldestUnheard();
-      if (earlier === undefined) {
-        this.session.submit(new Operation(undefined, caller, deadlineMs));
-      } else {
-        this.session.inherit(earlier, caller, deadlineMs);
-      }
+      this.session.take(take);
     });
   }
 
@@ -138,20 +123,5 @@ export class Reader extends PortSession implements AsyncIterable<Taken> {
   [Symbol.asyncIterator](): AsyncIterator<Taken, undefined> {
     this.#subscription ??= new Subscription(this.session);
     return this.#subscription;
-  }
-
-  /** A take that ended as unknown may yet bring an item, so it goes before any new one. */
-  #oldestUnheard(): Operation | undefined {
-    const { unheard } = this.session.answers;
-    let oldest: Operation | undefined;
-    for (const take of unheard.values()) {
-      if (!(take.word instanceof TidelockError) && take.word?.outcome === "refused") {
-        unheard.delete(take.seq);
-      } else if (oldest === undefined || take.seq < oldest.seq) {
-        oldest = take;
-      }
-    }
-    if (oldest !== undefined) unheard.delete(oldest.seq);
-    return oldest;
   }
 }

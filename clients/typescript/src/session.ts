@@ -4,9 +4,11 @@ import { TidelockError } from "./errors.js";
 import { Link, type Listener, TICK_MS } from "./link.js";
 import type { SessionSettings } from "./options.js";
 import { Pacer } from "./pacer.js";
-import { Queue } from "./queue.js";
+import { Putters } from "./putters.js";
 import type { Servers } from "./servers.js";
-import { type Caller, GRACE_MS, type Operation, Window } from "./window.js";
+import { Takers } from "./takers.js";
+import type { Payload } from "./values.js";
+import { type Call, Operation, Window } from "./window.js";
 import { type Opened, type Request, type Response, toNumber } from "./wire.js";
 
 const LAZY_DONE_TICKS = 500 / TICK_MS;
@@ -20,18 +22,21 @@ const MAX_BACK_OFF_TICKS = 200 / TICK_MS;
  */
 export class Session implements Listener {
   readonly window: Window;
-  readonly answers: Answers;
+  readonly takers: Takers;
   atOpen: Opened | undefined;
   failure: TidelockError | undefined;
 
   readonly #puts: boolean;
-  readonly #done: Done;
+  readonly #putters: Putters;
+  readonly #answers: Answers;
+  readonly #done = new Done(() => this.#released());
   readonly #link: Link;
   readonly #pacer = new Pacer();
   readonly #timer = setInterval(() => this.#tick(), TICK_MS);
-  /** Operations that wait for room. */
-  readonly #backlog = new Queue<Operation>();
   readonly #watchers: (() => void)[] = [];
+  #firstSeq = 1;
+  /** Whether `close` has nothing more to say of done. */
+  #doneAccountedFor = false;
   #ticks = 0;
   #closingSince: number | undefined;
   #backOffTicks = 0;
@@ -51,8 +56,9 @@ export class Session implements Listener {
   ) {
     this.#puts = puts;
     this.window = new Window(settings.window);
-    this.answers = new Answers(this.window, puts);
-    this.#done = new Done(this.window);
+    this.#putters = new Putters(port, this.window, settings.resume);
+    this.takers = new Takers(this.window);
+    this.#answers = new Answers(this.window, puts, puts ? this.#putters : this.takers);
     const acceptsFeeds = !puts && !settings.keepOutcomes;
     const { client, resume } = settings;
     const near = servers.settings.addresses[0] ?? "";
@@ -64,8 +70,12 @@ export class Session implements Listener {
     return this.#closingSince !== undefined;
   }
 
+  get #isOpen(): boolean {
+    return !(this.isClosing || this.failure || this.#answers.gapError);
+  }
+
   room(): number {
-    return this.#backlog.length > 0 ? 0 : this.window.room();
+    return Math.max(0, this.window.room() + this.takers.spare());
   }
 
   /** Resolves after the next answers, acknowledgement or end. */
@@ -75,35 +85,40 @@ export class Session implements Listener {
 
   requireOpen(): void {
     if (this.isClosing) throw this.#closed();
-    if (this.failure) throw this.failure;
+    const error = this.failure ?? this.#answers.gapError;
+    if (error) throw error;
   }
 
-  submit(operation: Operation): void {
+  put(value: Payload, call: Call): void {
     this.requireOpen();
-    this.#hasTimeouts ||= operation.deadlineMs !== Infinity;
-    if (this.room() > 0) {
-      this.window.add(operation);
-      this.#flushSoon();
-    } else {
-      this.#backlog.push(operation);
-    }
+    this.#putters.backlog.push(new Operation(value, call));
+    this.#putters.admit();
+    this.#submitted(call);
   }
 
-  /** Gives an operation that ended as unknown a new caller. */
-  inherit(operation: Operation, caller: Caller, deadlineMs: number): void {
-    if (operation.reported && operation.word !== undefined) {
-      caller(operation.word);
-    } else {
-      operation.caller = caller;
-      operation.giveUpAtMs = deadlineMs;
-      operation.inherited = this.#hasTimeouts = true;
-    }
+  take(call: Call): void {
+    this.requireOpen();
+    this.takers.add(call);
+    this.#submitted(call);
+  }
+
+  /** Starts takes that no caller waits for yet. The window must have room. */
+  takeAhead(count: number): void {
+    for (let left = count; left > 0; left--) this.takers.start(undefined);
+    this.#flushSoon();
+  }
+
+  repeat(seq: number, call: Call): void {
+    this.#putters.repeat(seq, call);
+    this.#submitted(call);
   }
 
   acknowledge(seq: number): void {
     const operation = this.window.operations.get(seq);
     if (operation === undefined && seq < this.window.next) return;
-    if (!operation?.reported) throw new RangeError(`take ${seq} on ${this.port} has not been answered`);
+    if (!operation?.reported || operation.word instanceof TidelockError || this.takers.isUnclaimed(seq)) {
+      throw new RangeError(`take ${seq} on ${this.port} has not been answered`);
+    }
     this.window.release(seq);
     this.#progressed();
   }
@@ -113,11 +128,11 @@ export class Session implements Listener {
     const nowMs = performance.now();
     for (const operation of this.window.operations.values()) {
       if (operation.word !== undefined) continue;
-      operation.deadlineMs = Math.min(operation.deadlineMs, nowMs);
-      operation.giveUpAtMs = Math.min(operation.giveUpAtMs, nowMs + GRACE_MS);
-      operation.inherited = false;
+      operation.expire(nowMs);
       this.#hasTimeouts = this.#cancelWanted = true;
     }
+    this.#putters.cancel();
+    this.takers.cancel();
     this.#flushSoon();
   }
 
@@ -127,14 +142,18 @@ export class Session implements Listener {
     await this.#done.whenSaved();
   }
 
+  /** Fails, once, if the session has ended with the done of a durable name unsaved. */
   async close(): Promise<void> {
     if (!this.isClosing && !this.failure) {
       this.#closingSince = this.#ticks;
-      this.#refuseBacklog(Infinity, () => this.#closed());
+      this.#putters.endBacklog(Infinity, () => this.#closed());
       this.#done.sendAgain();
       this.cancel();
     }
     while (!this.failure) await this.changed();
+    const unsaved = !(this.#doneAccountedFor || this.settings.forgetOnClose || this.#done.isSaved());
+    this.#doneAccountedFor = true;
+    if (unsaved) throw new TidelockError("CLOSED", `done may not be saved on ${this.port}: ${this.failure.message}`);
   }
 
   onOpened(opened: Opened): void {
@@ -147,8 +166,10 @@ export class Session implements Listener {
       const { keepOutcomes, startingAt } = this.settings;
       this.atOpen = opened;
       const resumeAt = this.#puts || keepOutcomes ? toNumber(opened.nextSeq) : toNumber(opened.done) + 1;
-      this.window.startAt(startingAt ?? resumeAt);
-      if (!keepOutcomes) this.#done.firstSeq = this.window.first;
+      this.#firstSeq = startingAt ?? resumeAt;
+      this.window.startAt(this.#firstSeq);
+      this.takers.ownFrom = startingAt === undefined ? toNumber(opened.nextSeq) : 0;
+      this.#done.saved(toNumber(opened.done));
     }
     for (const operation of this.window.operations.values()) this.window.sendAgain(operation);
     this.#done.sendAgain();
@@ -158,17 +179,12 @@ export class Session implements Listener {
   }
 
   onResponse(response: Response): void {
-    try {
-      this.#apply(response);
-      this.#progressed();
-    } catch (error) {
-      if (!(error instanceof TidelockError)) throw error;
-      this.end(error);
-    }
+    this.#apply(response);
+    this.#progressed();
   }
 
   settledThrough(): number {
-    return this.answers.settledThrough();
+    return this.#answers.settledThrough();
   }
 
   onWritable(): void {
@@ -180,46 +196,60 @@ export class Session implements Listener {
     this.failure = error;
     clearInterval(this.#timer);
     this.#link.stop();
-    this.answers.failAll(error);
-    this.#refuseBacklog(Infinity, () => error);
+    this.#answers.failAll(error);
+    this.#putters.endBacklog(Infinity, () => error);
+    this.takers.failAll(error);
     this.#done.fail(error);
     this.#progressed();
   }
 
   #apply(response: Response): void {
+    const hadGap = this.#answers.gapError !== undefined;
     for (const run of response.completed) {
       if (this.#puts) {
         const lastSeq = toNumber(run.firstSeq) + (run.steps?.length ?? 0) - 1;
         this.#pacer.completed(lastSeq, response.requestGapMs, performance.now());
       }
-      this.#done.bytesTaken += this.answers.completed(run);
+      this.#done.bytesTaken += this.#answers.completed(run);
       this.#backOffTicks = 0;
     }
     for (const answer of response.notCompleted) {
-      if (this.answers.notCompleted(answer, performance.now()) && this.#ticks >= this.#backOffUntil) {
+      if (this.#answers.notCompleted(answer, performance.now()) && this.#ticks >= this.#backOffUntil) {
         this.#backOffTicks = Math.min(MAX_BACK_OFF_TICKS, this.#backOffTicks * 2 + 1);
         this.#backOffUntil = this.#ticks + this.#backOffTicks;
       }
       this.#hasTimeouts = true;
     }
+    const { gapError } = this.#answers;
+    if (gapError && !hadGap) {
+      this.#putters.endBacklog(Infinity, () => gapError);
+      this.#done.sendAgain();
+    }
     this.#done.saved(toNumber(response.doneSaved));
   }
 
   #progressed(): void {
-    while (this.window.room() > 0) {
-      const operation = this.#backlog.shift();
-      if (operation === undefined) break;
-      this.window.add(operation);
+    if (!this.failure && !this.#answers.gapError) {
+      this.#putters.admit();
+      this.takers.startTakes();
     }
-    if (this.window.unsent > 0 || this.isClosing || this.#done.isUrgent()) this.#flushSoon();
+    if (this.window.unsent > 0 || !this.#isOpen || this.#done.isUrgent()) this.#flushSoon();
     if (this.#watchers.length > 0) {
       for (const watcher of this.#watchers.splice(0)) watcher();
     }
   }
 
-  #refuseBacklog(dueByMs: number, error: () => TidelockError): void {
-    const due = this.#backlog.extract((operation) => operation.deadlineMs <= dueByMs);
-    for (const operation of due) operation.caller?.(error());
+  #submitted(call: Call): void {
+    this.#hasTimeouts ||= call.deadlineMs !== Infinity;
+    this.#flushSoon();
+  }
+
+  /** A writer's first put releases the outcomes of the name's earlier sessions. */
+  #released(): number {
+    const { first, next } = this.window;
+    if (this.settings.keepOutcomes) return 0;
+    if (first > this.#firstSeq) return Math.min(first - 1, this.#putters.heardThrough());
+    return this.#puts && next > first ? Math.min(first, toNumber(this.atOpen?.nextSeq)) - 1 : 0;
   }
 
   #flushSoon(): void {
@@ -239,7 +269,9 @@ export class Session implements Listener {
     for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
     this.#behind = this.window.unsent > 0;
     const settled = this.window.unsettled === 0 && !this.#mayForget() && this.#done.isSaved();
-    if (this.isClosing && (settled || this.atOpen === undefined)) this.end(this.#closed());
+    if (this.failure || this.#isOpen || !(settled || this.atOpen === undefined)) return;
+    this.#doneAccountedFor = true;
+    this.end(this.#answers.gapError ?? this.#closed());
   }
 
   #nextRequest(): Request | undefined {
@@ -251,7 +283,7 @@ export class Session implements Listener {
     const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil;
     if (!(sendOperations || this.#cancelWanted || this.#done.isUnsent())) return undefined;
     const request: Request = {};
-    this.#done.addTo(request, this.isClosing);
+    this.#done.addTo(request, !this.#isOpen);
     if (this.#cancelWanted) {
       // A request's cancel follows its operations, and must not catch those that came after the call.
       this.#cancelWanted = false;
@@ -269,8 +301,9 @@ export class Session implements Listener {
     if (this.#hasTimeouts && ticks % EXPIRY_TICKS === 0) {
       const nowMs = performance.now();
       const full = `not sent: too many operations on ${this.port} are unanswered or unacknowledged`;
-      this.#refuseBacklog(nowMs, () => new TidelockError("TOO_MANY", full));
-      this.#hasTimeouts = this.answers.expire(nowMs, this.#link.trouble()) || this.#backlog.length > 0;
+      const callers = this.#puts ? this.#putters : this.takers;
+      const callersWait = callers.expire(nowMs, () => new TidelockError("TOO_MANY", full));
+      this.#hasTimeouts = this.#answers.expire(nowMs, this.#link.trouble()) || callersWait;
     }
     if (ticks === this.#backOffUntil || (ticks % LAZY_DONE_TICKS === 0 && this.#done.isUnsent())) this.#flushSoon();
     const { addresses, connectTimeoutMs } = this.servers.settings;
@@ -279,7 +312,7 @@ export class Session implements Listener {
     } else if (ticks - (this.#closingSince ?? ticks) > CLOSE_TICKS) {
       this.end(new TidelockError("CLOSED", `closed before the outcome was known: ${this.#link.trouble()}`));
     } else {
-      this.#link.tick(this.window.unsettled > 0 || this.isClosing || this.#done.isAwaited());
+      this.#link.tick(this.window.unsettled > 0 || !this.#isOpen || this.#done.isAwaited());
     }
   }
 

@@ -1,8 +1,6 @@
 import { TidelockError } from "./errors.js";
-import { Queue } from "./queue.js";
 import type { Session } from "./session.js";
 import type { Taken } from "./values.js";
-import { type Caller, Operation } from "./window.js";
 
 const MIN_STOCK = 64;
 const TOO_SOON_MS = 400;
@@ -17,13 +15,8 @@ const TOO_LATE_MS = 5_000;
  */
 export class Subscription implements AsyncIterator<Taken, undefined> {
   readonly #session: Session;
-  readonly #inbox = new Queue<Taken | TidelockError>();
   #stock = MIN_STOCK;
   #toppedUpAtMs = performance.now() - TOO_SOON_MS;
-
-  readonly #receive: Caller = (word) => {
-    if (word instanceof TidelockError || word.outcome === "completed") this.#inbox.push(word as Taken | TidelockError);
-  };
 
   constructor(session: Session) {
     this.#session = session;
@@ -33,9 +26,8 @@ export class Subscription implements AsyncIterator<Taken, undefined> {
     const session = this.#session;
     while (!session.isClosing) {
       session.requireOpen();
-      if (session.answers.unheard.size > 0) this.#adoptUnheard();
       this.#refill();
-      const word = this.#inbox.shift();
+      const word = session.takers.claim();
       if (word instanceof TidelockError) throw word;
       if (word !== undefined) return { done: false, value: word };
       await session.changed();
@@ -43,17 +35,10 @@ export class Subscription implements AsyncIterator<Taken, undefined> {
     return { done: true, value: undefined };
   }
 
-  #adoptUnheard(): void {
-    const { unheard } = this.#session.answers;
-    const takes = [...unheard.values()].sort((a, b) => a.seq - b.seq);
-    unheard.clear();
-    for (const take of takes) this.#session.inherit(take, this.#receive, Infinity);
-  }
-
   #refill(): void {
     const session = this.#session;
-    const outstanding = session.window.unsettled + this.#inbox.length;
-    if (outstanding > this.#stock / 2 || session.room() === 0) return;
+    const outstanding = session.takers.spare();
+    if (outstanding > this.#stock / 2 || session.window.room() === 0) return;
     const nowMs = performance.now();
     if (nowMs - this.#toppedUpAtMs < TOO_SOON_MS) {
       this.#stock = Math.min(session.window.limit, this.#stock * 2);
@@ -61,8 +46,6 @@ export class Subscription implements AsyncIterator<Taken, undefined> {
       this.#stock = Math.max(MIN_STOCK, this.#stock / 2);
     }
     this.#toppedUpAtMs = nowMs;
-    for (let count = Math.min(session.room(), this.#stock - outstanding); count > 0; count--) {
-      session.submit(new Operation(undefined, this.#receive, Infinity));
-    }
+    session.takeAhead(Math.min(session.window.room(), this.#stock - outstanding));
   }
 }

@@ -32,8 +32,10 @@ export class Tidelock {
   /** Closes every session that is still open, and then the sockets. */
   async close(): Promise<void> {
     this.#closed = true;
-    await Promise.all(this.#sessions.map((session) => session.close()));
+    const closing = this.#sessions.filter((session) => !session.failure).map((session) => session.close());
+    await Promise.allSettled(closing);
     this.#servers.close();
+    await Promise.all(closing);
   }
 
   [Symbol.asyncDispose](): Promise<void> {

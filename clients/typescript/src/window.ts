@@ -1,9 +1,9 @@
 import type { TidelockError } from "./errors.js";
-import type { Outcome, Payload } from "./values.js";
+import type { Outcome, Payload, Refused } from "./values.js";
 import type { Request } from "./wire.js";
 
 /** How long after its timeout an operation waits for the cluster's own verdict. */
-export const GRACE_MS = 1_000;
+const GRACE_MS = 1_000;
 
 /** With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB. */
 const MESSAGE_BYTES = 1 << 20;
@@ -14,8 +14,22 @@ const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 export type Word = Outcome | TidelockError;
 
-/** Hears an operation's outcome. It runs amid the session's work, so it only settles a promise or fills a queue. */
+/** Hears an operation's outcome. It runs amid the session's work, so it only settles a promise. */
 export type Caller = (word: Word) => void;
+
+/** The outcome of a call that was cancelled before it had a number. */
+export const CANCELLED: Refused = { outcome: "refused", seq: 0, reason: "cancelled" };
+
+/** One caller's wait for one put or take. */
+export class Call {
+  cancelled = false;
+  toldUnknown = false;
+
+  constructor(
+    readonly caller: Caller,
+    readonly deadlineMs: number,
+  ) {}
+}
 
 /**
  * An operation is unsent, then sent, then settled, then reported to its caller, and at last released: a put as soon as
@@ -28,17 +42,22 @@ export class Operation {
   /** How it settled. */
   word: Word | undefined;
   reported = false;
-  /** Whether its caller is a later one than the caller who started it. */
-  inherited = false;
-  /** When the caller is told that the outcome is unknown. */
+  deadlineMs: number;
+  /** When the caller is told that the outcome is unknown: only once, and never if it gave no timeout. */
   giveUpAtMs: number;
 
   constructor(
     public value: Payload | undefined,
-    public caller: Caller | undefined,
-    public deadlineMs: number,
+    readonly call: Call | undefined,
   ) {
-    this.giveUpAtMs = deadlineMs + GRACE_MS;
+    this.deadlineMs = call?.deadlineMs ?? Infinity;
+    this.giveUpAtMs = this.deadlineMs + GRACE_MS;
+  }
+
+  /** Leaves it no time, so that every repeat of it is withdrawn too. */
+  expire(nowMs: number): void {
+    this.deadlineMs = Math.min(this.deadlineMs, nowMs);
+    if (this.giveUpAtMs !== Infinity) this.giveUpAtMs = Math.min(this.giveUpAtMs, nowMs + GRACE_MS);
   }
 }
 
@@ -62,6 +81,13 @@ export class Window {
 
   room(): number {
     return this.#putBytes >= MAX_PUT_BYTES ? 0 : Math.max(0, this.limit - (this.next - this.first));
+  }
+
+  firstUnreported(): Operation | undefined {
+    for (const operation of this.operations.values()) {
+      if (!operation.reported) return operation;
+    }
+    return undefined;
   }
 
   add(operation: Operation): void {

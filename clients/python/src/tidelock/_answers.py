@@ -1,27 +1,31 @@
-"""Applies the cluster's answers to a window, and queues what callers must hear. Guarded by the session's lock."""
+"""Applies the cluster's answers to a window, and reports how each operation ends. Guarded by the session's lock."""
 
-from collections import deque
+from typing import Protocol
 
 from tidelock import _ports_pb2 as wire
-from tidelock._errors import Code, TidelockError, from_wire
-from tidelock._options import MAX_WINDOW
-from tidelock._values import Completed, Outcome, Payload, Refused, Unknown
-from tidelock._window import NEVER, Operation, Promise, Window
+from tidelock._errors import Code, TidelockError, from_wire, in_doubt
+from tidelock._values import Completed, Payload, Refused, Unknown
+from tidelock._window import NEVER, Call, Operation, Window, Word
 
-News = list[tuple[Promise, object]]
+
+class Listener(Protocol):
+    """Passes words on to the callers."""
+
+    def on_unknown(self, call: Call, unknown: Unknown, /) -> None:
+        """The caller's timeout has passed."""
+
+    def on_last_word(self, seq: int, call: Call | None, word: Word, /) -> None:
+        """Completions come in order of seq."""
 
 
 class Answers:
-    def __init__(self, window: Window, puts: bool) -> None:
-        # Promises to keep once the lock is let go.
-        self.news: News = []
-        # Operations whose callers were told "unknown" or stopped waiting.
-        self.unheard: dict[int, Operation] = {}
-        # What a subscription has brought.
-        self.inbox: deque[Completed | TidelockError] = deque()
-        self.subscribed = False
+    def __init__(self, window: Window, puts: bool, listener: Listener) -> None:
+        # Why the session can start nothing more, if a rejection has left a gap in its numbers.
+        self.gap_error: TidelockError | None = None
+        self._gap_seq = 0
         self._window = window
         self._puts = puts
+        self._listener = listener
         # Every operation below this is reported.
         self._report_from = 0
 
@@ -42,19 +46,22 @@ class Answers:
         return sum(map(len, values))
 
     def not_completed(self, answer: wire.NotCompleted, now: float) -> bool:
-        """Returns whether the operation has to be sent again, and raises if the session cannot go on."""
+        """Returns whether the operation has to be sent again."""
         operation = self._window.operations.get(answer.seq)
         if operation is None or operation.word is not None:
             return False
         if answer.HasField("refused"):
             self._end(operation, Refused(answer.seq, answer.refused))
             return False
+        if self.gap_error is not None and answer.seq > self._gap_seq:
+            self._fail(operation, self.gap_error)
+            return False
         if answer.HasField("rejected"):
             error = from_wire(answer.rejected)
             if error.code is not Code.TOO_MANY:
-                self._reject(operation, error)
+                self._reject(operation, error, now)
                 return False
-        elif now >= operation.deadline and not operation.inherited:
+        elif now >= operation.deadline:
             self._tell_unknown(operation, answer.unknown)
         self._window.send_again(operation)
         return True
@@ -63,55 +70,51 @@ class Answers:
         """Tells callers who have waited long enough that the outcome is unknown. Returns whether a timeout is left."""
         timed = False
         for operation in self._window.operations.values():
-            if operation.promise is not None and operation.give_up_at != NEVER:
+            if not operation.reported and operation.give_up_at != NEVER:
                 if now >= operation.give_up_at:
                     self._tell_unknown(operation, reason)
                 else:
                     timed = True
         return timed
 
-    def inherit(self, operation: Operation, promise: Promise, deadline: float) -> None:
-        """Gives an unheard operation a new caller."""
-        if operation.reported:
-            self.news.append((promise, operation.word))
-        else:
-            operation.promise = promise
-            operation.give_up_at = deadline
-            operation.inherited = True
-
-    def set_aside(self, operation: Operation) -> None:
-        operation.promise = None
-        self.unheard[operation.seq] = operation
-        if len(self.unheard) > 2 * MAX_WINDOW:
-            del self.unheard[next(iter(self.unheard))]
-
     def fail_all(self, error: TidelockError) -> None:
-        self.subscribed = False
+        """What was sent may have happened. An item behind a take in doubt stays kept, so none comes out of order."""
+        doubt = in_doubt(error)
         for operation in self._window.operations.values():
             if not operation.reported:
-                operation.word = operation.word or error
-                self._report(operation)
+                if operation.word is None or not self._puts:
+                    operation.word = error if operation.first_sent_at is None else doubt
+                self._report(operation, operation.word)
 
-    def _reject(self, operation: Operation, error: TidelockError) -> None:
+    def _reject(self, operation: Operation, error: TidelockError, now: float) -> None:
         if error.code in (Code.GONE, Code.CONFLICT):
             self._end(operation, error)
             return
-        # The seq is still free, and the cluster holds every later operation until it is used.
-        self._window.settle(operation, error)
-        self._report(operation)
-        if operation.seq != self._window.next - 1:
-            raise TidelockError(error.code, f"no operation after seq {operation.seq} happened, because of it: {error}")
-        self._window.retract_newest()
+        self._fail(operation, error)
+        if operation.seq == self._window.next - 1:
+            self._window.retract_newest()
+            return
+        # The seq is still free, and the cluster would hold every later operation until someone used it. So each that
+        # was sent goes again with no time left, and fails when the cluster says that it has let go of it.
+        why = f"no operation after seq {operation.seq} happened, because of it: {error}"
+        self.gap_error, self._gap_seq = TidelockError(error.code, why), operation.seq
+        for later in self._window.operations.values():
+            if later.seq > operation.seq and later.word is None:
+                if later.first_sent_at is None:
+                    self._fail(later, self.gap_error)
+                else:
+                    later.expire(now)
+                    self._window.send_again(later)
 
-    def _end(self, operation: Operation, word: Outcome | TidelockError) -> None:
+    def _fail(self, operation: Operation, error: TidelockError) -> None:
+        """Its seq stays unused, so done must not pass it."""
+        self._window.settle(operation, error)
+        self._report(operation, error)
+
+    def _end(self, operation: Operation, word: Word) -> None:
         self._window.settle(operation, word)
         self._window.release(operation.seq)
-        if operation.inherited and not self._puts and isinstance(word, Refused):
-            # The timeout that ran out was an earlier caller's.
-            operation.reset(operation.give_up_at)
-            self._window.add(operation)
-        else:
-            self._report(operation)
+        self._report(operation, word)
         self._report_in_order()
 
     def _report_in_order(self) -> None:
@@ -119,24 +122,21 @@ class Answers:
         seq = max(self._report_from, window.first)
         while seq < window.next:
             operation = window.operations.get(seq)
-            if operation is not None:
+            if operation is not None and not operation.reported:
                 if operation.word is None:
                     break
-                self._report(operation)
+                self._report(operation, operation.word)
                 if self._puts:
                     window.release(seq)
             seq += 1
         self._report_from = seq
 
-    def _report(self, operation: Operation) -> None:
+    def _report(self, operation: Operation, word: Word) -> None:
         operation.reported = True
-        if operation.promise is not None:
-            self.news.append((operation.promise, operation.word))
-            operation.promise = None
-        elif self.subscribed and isinstance(operation.word, (Completed, TidelockError)):
-            self.inbox.append(operation.word)
+        self._listener.on_last_word(operation.seq, operation.call, word)
+        operation.call = None
 
     def _tell_unknown(self, operation: Operation, reason: str) -> None:
-        if operation.promise is not None:
-            self.news.append((operation.promise, Unknown(operation.seq, reason)))
-            self.set_aside(operation)
+        if operation.call is not None and operation.give_up_at != NEVER:
+            operation.give_up_at = NEVER
+            self._listener.on_unknown(operation.call, Unknown(operation.seq, reason))

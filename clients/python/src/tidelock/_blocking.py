@@ -8,7 +8,7 @@ from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOption
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter
 from tidelock._threads import NETWORK, Pending
 from tidelock._values import Completed, Outcome, Refused
-from tidelock._window import Operation, Promise
+from tidelock._window import Call
 
 _Self = TypeVar("_Self", bound="_Blocking")
 
@@ -21,21 +21,17 @@ class _Blocking(PortSession):
         saved.result()
 
     def close(self) -> None:
-        """Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds."""
-        NETWORK.run(self._session.close())
+        """Cancels what still waits, then saves done or erases a throwaway name.
+
+        It gives up after five seconds, and raises if a durable name's done may not be saved.
+        """
+        NETWORK.close(self._session.close())
 
     def __enter__(self: _Self) -> _Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
-
-    def _wait(self, operation: Operation, promise: Promise) -> None:
-        try:
-            cast("Pending[object]", promise).result()
-        except (KeyboardInterrupt, RuntimeError):
-            self._session.withdraw(operation)
-            raise
 
 
 class Writer(PortWriter, _Blocking):
@@ -44,25 +40,31 @@ class Writer(PortWriter, _Blocking):
     def put(self, value: object, timeout: float | None = None) -> Outcome:
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
         NETWORK.refuse_to_block()
-        return self.submit(value, timeout).result()
+        outcome: Pending[Outcome] = Pending()
+        with self._calling(outcome, timeout) as call:
+            self._admit(value, call)
+            return outcome.result()
 
     def submit(self, value: object, timeout: float | None = None) -> Pending[Outcome]:
         """Starts a put, waiting only for room in the window."""
         outcome: Pending[Outcome] = Pending()
-        operation, admission = self._start(value, timeout, outcome)
-        if admission is not None:
-            self._wait(operation, admission)
+        with self._calling(outcome, timeout) as call:
+            self._admit(value, call)
         return outcome
 
     def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
         """Waits again for a put whose outcome was unknown. Putting the value again could double it."""
         outcome: Pending[Outcome] = Pending()
-        self._repeat(seq, timeout, outcome)
-        return outcome.result()
+        with self._repeating(seq, outcome, timeout):
+            return outcome.result()
 
     def kept_outcomes(self) -> list[Completed | Refused]:
         """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
         return NETWORK.run(self._kept_outcomes())
+
+    def _admit(self, value: object, call: Call) -> None:
+        if (admission := self._start(value, call)) is not None:
+            cast("Pending[None]", admission).result()
 
 
 class Reader(PortReader, _Blocking):
@@ -71,11 +73,9 @@ class Reader(PortReader, _Blocking):
     def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is interrupted, the next take gets its item."""
         outcome: Pending[Outcome] = Pending()
-        operation, admission = self._start(timeout, outcome)
-        if admission is not None:
-            self._wait(operation, admission)
-        self._wait(operation, outcome)
-        return outcome.result()
+        with self._calling(outcome, timeout) as call:
+            self._start(call)
+            return outcome.result()
 
     def __iter__(self) -> "Reader":
         return self
@@ -127,7 +127,7 @@ class Tidelock:
 
     def close(self) -> None:
         """Closes every session that is still open, and then the sockets."""
-        NETWORK.run(self._connection.close())
+        NETWORK.close(self._connection.close())
 
     def __enter__(self) -> "Tidelock":
         return self

@@ -1,7 +1,9 @@
 """How far a session's `done` has been sent and saved. Guarded by the session's lock."""
 
+from collections.abc import Callable
+
 from tidelock import _ports_pb2 as wire
-from tidelock._window import Promise, Window
+from tidelock._window import Promise
 
 # Beyond these, done goes at once, to keep well within what the cluster keeps for a client.
 _URGENT_OPERATIONS = 8_192
@@ -9,18 +11,12 @@ _URGENT_BYTES = 4 << 20
 
 
 class Done:
-    def __init__(self, window: Window, first_seq: int | None) -> None:
-        """Without a `first_seq` it never has anything to say."""
+    def __init__(self, released: Callable[[], int]) -> None:
+        """`released` gives the highest seq whose outcome nobody needs any more, or 0."""
         self.waiters: list[tuple[int, Promise]] = []
         self.bytes_taken = 0
-        self._window = window
-        self._first_seq = first_seq
+        self.released = released
         self._sent = self._saved = 0
-
-    def released(self) -> int:
-        """The highest seq whose outcome nobody needs any more, or 0."""
-        first = self._window.first
-        return 0 if self._first_seq is None or first <= self._first_seq else first - 1
 
     def is_unsent(self) -> bool:
         return self.released() > self._sent

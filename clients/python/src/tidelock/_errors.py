@@ -20,11 +20,11 @@ class Code(enum.Enum):
     TOO_LARGE = enum.auto()
     TOO_MANY = enum.auto()
     SUPERSEDED = enum.auto()
-    """Another session resumed under this client's name."""
+    """Another session resumed under this client's name. Unanswered operations may or may not have happened."""
     FORGOTTEN = enum.auto()
     UNREACHABLE = enum.auto()
     CLOSED = enum.auto()
-    """The session was closed. Unanswered operations may or may not have happened."""
+    """The session has ended. Unanswered operations may or may not have happened."""
     INTERNAL = enum.auto()
 
 
@@ -46,3 +46,10 @@ _CODES[wire.Error.NO_SUCH_PORT] = Code.NOT_FOUND
 
 def from_wire(error: wire.Error) -> TidelockError:
     return TidelockError(_CODES.get(error.code, Code.INTERNAL), error.message)
+
+
+def in_doubt(error: TidelockError) -> TidelockError:
+    """What the end of a session by this error means for an operation that was sent and not answered."""
+    if error.code in (Code.SUPERSEDED, Code.FORGOTTEN, Code.UNREACHABLE, Code.CLOSED):
+        return error
+    return TidelockError(Code.CLOSED, f"the session ended before the outcome was known: {error}")

@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from tidelock._errors import Code, TidelockError
 from tidelock._kept import KeptPuts
@@ -12,15 +13,15 @@ from tidelock._servers import Servers
 from tidelock._session import Session
 from tidelock._subscription import Subscription
 from tidelock._values import Completed, Refused, to_payload
-from tidelock._window import NEVER, Operation, Promise
+from tidelock._window import NEVER, Call, Promise
 
 
-def _deadline(timeout: float | None) -> float:
+def _new_call(promise: Promise, timeout: float | None) -> Call:
     if timeout is None:
-        return NEVER
+        return Call(promise, NEVER)
     if math.isnan(timeout):
         raise ValueError("the timeout is not a number")
-    return time.monotonic() + timeout
+    return Call(promise, time.monotonic() + timeout)
 
 
 class Connection:
@@ -49,8 +50,11 @@ class Connection:
 
     async def close(self) -> None:
         self._closed = True
-        await asyncio.gather(*(session.close() for session in self._sessions))
+        endings = await asyncio.gather(*(session.close() for session in self._sessions), return_exceptions=True)
         await self._servers.close()
+        for ending in endings:
+            if isinstance(ending, BaseException):
+                raise ending
 
 
 class PortSession:
@@ -80,30 +84,40 @@ class PortSession:
     def room(self) -> int:
         """How many more operations fit the window now. A call that does not fit waits, for at most its timeout."""
         with self._session.lock:
-            return max(0, self._session.window.room())
+            return max(0, self._session.window.room()) + self._session.takers.spare()
 
     def cancel(self) -> None:
         """Has the operations that are still waiting refused. Any that wins the race completes as usual."""
         self._session.cancel()
+
+    @contextmanager
+    def _calling(self, promise: Promise, timeout: float | None) -> Iterator[Call]:
+        """Whatever else than its own error ends the caller's wait, the operation's outcome is not lost with it."""
+        call = _new_call(promise, timeout)
+        try:
+            yield call
+        except BaseException as error:
+            if not isinstance(error, TidelockError):
+                self._session.abandon(call)
+            raise
 
 
 class PortWriter(PortSession):
     async def _kept_outcomes(self) -> list[Completed | Refused]:
         return await KeptPuts(self._session).read()
 
-    def _start(self, value: object, timeout: float | None, promise: Promise) -> tuple[Operation, Promise | None]:
-        operation = Operation(to_payload(value), promise, _deadline(timeout))
-        return operation, self._session.submit(operation, self._new_promise)
+    def _start(self, value: object, call: Call) -> Promise | None:
+        return self._session.put(to_payload(value), call, self._new_promise)
 
-    def _repeat(self, seq: int, timeout: float | None, promise: Promise) -> None:
-        session = self._session
-        with session.lock:
-            operation = session.answers.unheard.get(seq)
-            if operation is None:
-                raise ValueError(f"put {seq} on {self.port} did not end as unknown")
-            if operation.promise is not None and not operation.promise.done():
-                raise ValueError(f"put {seq} on {self.port} is being repeated already")
-            session.inherit(operation, promise, _deadline(timeout))
+    @contextmanager
+    def _repeating(self, seq: int, promise: Promise, timeout: float | None) -> Iterator[None]:
+        call = _new_call(promise, timeout)
+        try:
+            self._session.repeat(seq, call)
+            yield
+        finally:
+            with self._session.lock:
+                self._session.putters.abandon_repeat(seq, call)
 
 
 class PortReader(PortSession):
@@ -116,20 +130,10 @@ class PortReader(PortSession):
             if self._subscription is not None:
                 self._subscription.refill()
 
-    def _start(self, timeout: float | None, promise: Promise) -> tuple[Operation, Promise | None]:
-        """A take that nobody heard the end of may yet bring an item, so it goes before any new one."""
-        session, deadline = self._session, _deadline(timeout)
-        with session.lock:
-            if self._subscription is not None:
-                raise RuntimeError(f"the reader of {self.port} has been iterated, so its items go to the iteration")
-            session.require_open()
-            while session.answers.unheard:
-                earlier = session.answers.unheard.pop(min(session.answers.unheard))
-                if not isinstance(earlier.word, Refused):
-                    session.inherit(earlier, promise, deadline)
-                    return earlier, None
-            operation = Operation(None, promise, deadline)
-            return operation, session.submit(operation, self._new_promise)
+    def _start(self, call: Call) -> None:
+        if self._subscription is not None:
+            raise RuntimeError(f"the reader of {self.port} has been iterated, so its items go to the iteration")
+        self._session.take(call)
 
     def _poll(self) -> Completed | Promise | None:
         if self._subscription is None:

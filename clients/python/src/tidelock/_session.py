@@ -7,21 +7,23 @@ Closing cancels what waits, then saves `done` or forgets the client.
 
 import asyncio
 import contextlib
-import threading
 import time
-from collections import deque
 from collections.abc import Callable
 
 from tidelock import _ports_pb2 as wire
-from tidelock._answers import Answers, News
+from tidelock._answers import Answers
 from tidelock._done import Done
 from tidelock._errors import Code, TidelockError
 from tidelock._link import Link
 from tidelock._options import SessionOptions
 from tidelock._pacer import Pacer
+from tidelock._putters import Putters
 from tidelock._servers import Servers
+from tidelock._takers import Takers
+from tidelock._threads import LOCK
 from tidelock._ticker import TICK_SECONDS, ticks
-from tidelock._window import GRACE_SECONDS, NEVER, Operation, Promise, Window
+from tidelock._values import Completed, Payload
+from tidelock._window import NEVER, Call, News, Promise, Window
 
 _LAZY_DONE_TICKS = ticks(0.5)
 _EXPIRY_TICKS = ticks(0.1)
@@ -43,9 +45,13 @@ class Session:
         self._on_end = on_end
         self.port = port
         self.options = options
-        self.lock = threading.RLock()
+        self.lock = LOCK
         self.window = Window(options.window)
-        self.answers = Answers(self.window, puts)
+        self.news: News = []
+        self.putters = Putters(port, self.window, self.news, holds=options.resume)
+        self.takers = Takers(self.window, self.news)
+        self._callers: Putters | Takers = self.putters if puts else self.takers
+        self.answers = Answers(self.window, puts, self._callers)
         self.at_open = wire.Opened()
         self.failure: TidelockError | None = None
         self.closing_since: int | None = None
@@ -57,9 +63,10 @@ class Session:
         self.ended = asyncio.Event()
         self._puts = puts
         self.servers = servers
-        self._done = Done(self.window, None)
-        # Operations that wait for room, each with the promise of its admission.
-        self._backlog: deque[tuple[Operation, Promise]] = deque()
+        self._first_seq = 1
+        self._done = Done(self._released)
+        # Whether `close` has nothing more to say of done.
+        self._done_accounted_for = options.forget_on_close
         self._ticks = self._back_off_ticks = self._back_off_until = 0
         self._pacer = Pacer()
         self._flush_due = self._cancel_wanted = self._forget_sent = False
@@ -71,52 +78,60 @@ class Session:
         servers.ticker.add(self._tick)
         self._link.ask_next()
 
-    def require_open(self) -> None:
-        if self.closing_since is not None:
-            raise self._closed()
-        if self.failure is not None:
-            raise TidelockError(self.failure.code, self.failure.message)
+    def is_open(self) -> bool:
+        return self.closing_since is None and self.failure is None and self.answers.gap_error is None
 
-    def submit(self, operation: Operation, new_promise: Callable[[], Promise]) -> Promise | None:
-        """Returns None if the operation fits the window, and otherwise the promise of its admission."""
+    def require_open(self) -> None:
+        error = self._closed() if self.closing_since is not None else self.failure or self.answers.gap_error
+        if error is not None:
+            raise TidelockError(error.code, error.message)
+
+    def put(self, value: Payload, call: Call, new_promise: Callable[[], Promise]) -> Promise | None:
+        """Returns None if the put fits the window, and otherwise the promise of its admission."""
         with self.lock:
             self.require_open()
-            if operation.deadline != NEVER:
-                self._has_timeouts = True
-            if self._backlog or self.window.room() <= 0:
+            self._has_timeouts |= call.deadline != NEVER
+            if self.putters.backlog or self.window.room() <= 0:
                 admission = new_promise()
-                self._backlog.append((operation, admission))
+                self.putters.backlog.append((value, call, admission))
                 self._keep_ticking()
                 return admission
-            self.window.add(operation)
-            if not self._flush_due:
-                self.flush()
+            self.putters.add(value, call)
+            self.flush()
             return None
 
-    def inherit(self, operation: Operation, promise: Promise, deadline: float) -> None:
-        """Gives an operation that nobody heard the end of a new caller. Needs the lock."""
-        self.answers.inherit(operation, promise, deadline)
-        self._has_timeouts = True
-        self.flush()
-
-    def withdraw(self, operation: Operation) -> None:
-        """Its caller has stopped waiting. It is dropped if it has no seq yet; a take is left to the next caller."""
+    def take(self, call: Call) -> None:
         with self.lock:
-            if operation.seq == 0:
-                self._backlog = deque(entry for entry in self._backlog if entry[0] is not operation)
-            elif not self._puts:
-                self.answers.set_aside(operation)
+            self.require_open()
+            self._has_timeouts |= call.deadline != NEVER
+            self.takers.add(call)
+            self.flush()
+
+    def repeat(self, seq: int, call: Call) -> None:
+        with self.lock:
+            self.putters.repeat(seq, call)
+            self._has_timeouts = True
+            self.flush()
+
+    def abandon(self, call: Call) -> None:
+        """Its caller has stopped waiting."""
+        with self.lock:
+            self._callers.abandon(call)
+            self.flush()
 
     def acknowledge(self, seq: int) -> None:
         with self.lock:
             operation = self.window.operations.get(seq)
             if operation is None and seq < self.window.next:
                 return
-            if operation is None or not operation.reported:
+            if operation is None or not isinstance(operation.word, Completed) or not operation.reported:
                 raise ValueError(f"take {seq} on {self.port} has not been answered")
+            if seq in self.takers.unclaimed:
+                raise ValueError(f"take {seq} on {self.port} has not been answered to any caller")
             self.window.release(seq)
             self._keep_ticking()
-            if self._backlog or self.closing_since is not None or self._done.is_urgent():
+            self._admit()
+            if self.window.unsent > 0 or self.closing_since is not None or self._done.is_urgent():
                 self.flush()
 
     def cancel(self) -> None:
@@ -125,29 +140,34 @@ class Session:
             now = time.monotonic()
             for operation in self.window.operations.values():
                 if operation.word is None:
-                    operation.deadline = min(operation.deadline, now)
-                    operation.give_up_at = min(operation.give_up_at, now + GRACE_SECONDS)
-                    operation.inherited = False
+                    operation.expire(now)
                     self._has_timeouts = self._cancel_wanted = True
+            self.putters.cancel()
+            self.takers.cancel()
             self.flush()
 
     def save_done(self, promise: Promise) -> None:
         with self.lock:
             if self.failure is not None or self._done.is_saved():
-                self.answers.news.append((promise, self.failure))
+                self.news.append((promise, self.failure, None))
             else:
                 self._done.waiters.append((self._done.released(), promise))
                 self._done.send_again()
             self.flush()
 
     async def close(self) -> None:
+        """Raises, once, if the session has ended with the done of a durable name unsaved."""
         with self.lock:
             if self.closing_since is None and self.failure is None:
                 self.closing_since = self._ticks
-                self._refuse_backlog(NEVER, self._closed())
+                self.putters.refuse_backlog(NEVER, self._closed())
                 self._done.send_again()
                 self.cancel()
         await self.ended.wait()
+        with self.lock:
+            accounted_for, self._done_accounted_for = self._done_accounted_for, True
+            if not (accounted_for or self._done.is_saved()):
+                raise TidelockError(Code.CLOSED, f"done may not be saved on {self.port}: {self.failure}")
 
     def flush(self) -> None:
         """Has the loop send what is unsent and keep the promises that are due. Needs the lock."""
@@ -165,9 +185,11 @@ class Session:
             if not self.opened.is_set():
                 self.at_open = opened
                 keep = self.options.keep_outcomes
-                first_seq = self.options.starting_at or (opened.next_seq if self._puts or keep else opened.done + 1)
-                self.window.start_at(first_seq)
-                self._done = Done(self.window, None if keep else first_seq)
+                resume_at = opened.next_seq if self._puts or keep else opened.done + 1
+                self._first_seq = self.options.starting_at or resume_at
+                self.window.start_at(self._first_seq)
+                self.takers.own_from = 0 if self.options.starting_at else opened.next_seq
+                self._done.saved(opened.done)
             for operation in self.window.operations.values():
                 self.window.send_again(operation)
             self._done.send_again()
@@ -177,16 +199,13 @@ class Session:
         self.opened.set()
 
     def on_response(self, response: wire.Response) -> None:
-        try:
-            with self.lock:
-                self._keep_ticking()
-                self._apply(response)
-                self._admit()
-                self.on_progress()
-                if self.window.unsent > 0 or self.closing_since is not None:
-                    self.flush()
-        except TidelockError as error:
-            self.end(error)
+        with self.lock:
+            self._keep_ticking()
+            self._apply(response)
+            self._admit()
+            self.on_progress()
+            if self.window.unsent > 0 or not self.is_open():
+                self.flush()
         self._deliver()
 
     def settled_through(self) -> int:
@@ -208,7 +227,7 @@ class Session:
             if not (send_operations or self._cancel_wanted or self._done.is_unsent()):
                 return None
             request = wire.Request()
-            self._done.add_to(request, self.closing_since is not None)
+            self._done.add_to(request, not self.is_open())
             if self._cancel_wanted:
                 # A request's cancel follows its operations, and must not catch those that came after the call.
                 self._cancel_wanted = False
@@ -225,8 +244,9 @@ class Session:
                 return
             self.failure = error
             self.answers.fail_all(error)
-            self._refuse_backlog(NEVER, error)
-            self.answers.news += [(promise, error) for _, promise in self._done.waiters]
+            self.putters.refuse_backlog(NEVER, error)
+            self.takers.fail_all(error)
+            self.news += [(promise, error, None) for _, promise in self._done.waiters]
             self.on_progress()
         self._link.stop()
         self._deliver()
@@ -235,7 +255,7 @@ class Session:
         self._on_end(self)
 
     def _apply(self, response: wire.Response) -> None:
-        now = time.monotonic()
+        now, gap_error = time.monotonic(), self.answers.gap_error
         for run in response.completed:
             if self._puts:
                 self._pacer.completed(run.first_seq + len(run.steps) - 1, response.request_gap_ms, now)
@@ -246,19 +266,25 @@ class Session:
                 self._back_off_ticks = min(_MAX_BACK_OFF_TICKS, self._back_off_ticks * 2 + 1)
                 self._back_off_until = self._ticks + self._back_off_ticks
             self._has_timeouts = True
+        if self.answers.gap_error is not None and gap_error is None:
+            self.putters.refuse_backlog(NEVER, self.answers.gap_error)
+            self._done.send_again()
         if response.done_saved:
-            self.answers.news += [(promise, None) for promise in self._done.saved(response.done_saved)]
+            self.news += [(promise, None, None) for promise in self._done.saved(response.done_saved)]
 
     def _admit(self) -> None:
-        while self._backlog and self.window.room() > 0:
-            operation, admission = self._backlog.popleft()
-            if not admission.done():
-                self.window.add(operation)
-                self.answers.news.append((admission, None))
+        if self.failure is None and self.answers.gap_error is None:
+            self.putters.admit()
+            self.takers.start_takes()
 
-    def _refuse_backlog(self, due_by: float, error: TidelockError) -> None:
-        self.answers.news += [(promise, error) for waiting, promise in self._backlog if waiting.deadline <= due_by]
-        self._backlog = deque(entry for entry in self._backlog if entry[0].deadline > due_by)
+    def _released(self) -> int:
+        """A writer's first put releases the outcomes of the name's earlier sessions."""
+        window = self.window
+        if self.options.keep_outcomes:
+            return 0
+        if window.first > self._first_seq:
+            return min(window.first - 1, self.putters.heard_through())
+        return min(window.first, self.at_open.next_seq) - 1 if self._puts and window.next > window.first else 0
 
     def _flush(self) -> None:
         with self.lock:
@@ -269,10 +295,12 @@ class Session:
                 return
             self._flush_due = False
             settled = self.window.unsettled == 0 and not self._may_forget() and self._done.is_saved()
+            finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
+            self._done_accounted_for |= finished
         self._link.wake()
         self._deliver()
-        if self.closing_since is not None and (settled or not self.opened.is_set()):
-            self.end(self._closed())
+        if finished:
+            self.end(self.answers.gap_error or self._closed())
 
     def _keep_ticking(self) -> None:
         """Needs the lock."""
@@ -281,7 +309,7 @@ class Session:
             self._loop.call_soon_threadsafe(self.servers.ticker.add, self._tick)
 
     def _is_idle(self) -> bool:
-        busy = self._flush_due or self._has_timeouts or self.window.unsettled > 0 or self.closing_since is not None
+        busy = self._flush_due or self._has_timeouts or self.window.unsettled > 0 or not self.is_open()
         return not (busy or self._done.waiters or self._done.is_unsent()) and self._link.is_calm()
 
     def _tick(self) -> None:
@@ -294,11 +322,11 @@ class Session:
             if self._has_timeouts and self._ticks % _EXPIRY_TICKS == 0:
                 now = time.monotonic()
                 full = f"not sent: too many operations on {self.port} are unanswered or unacknowledged"
-                self._refuse_backlog(now, TidelockError(Code.TOO_MANY, full))
-                self._has_timeouts = self.answers.expire(now, self._link.trouble()) or bool(self._backlog)
+                callers_wait = self._callers.expire(now, TidelockError(Code.TOO_MANY, full))
+                self._has_timeouts = self.answers.expire(now, self._link.trouble()) or callers_wait
             if self._ticks == self._back_off_until or (self._ticks % _LAZY_DONE_TICKS == 0 and self._done.is_unsent()):
                 self.flush()
-            expects_answers = self.window.unsettled > 0 or self.closing_since is not None or bool(self._done.waiters)
+            expects_answers = self.window.unsettled > 0 or not self.is_open() or bool(self._done.waiters)
         self._deliver()
         cluster = self.servers.options
         if not self.opened.is_set() and self._ticks * TICK_SECONDS > cluster.connect_timeout:
@@ -311,7 +339,8 @@ class Session:
 
     def _deliver(self) -> None:
         with self.lock:
-            news, self.answers.news = self.answers.news, []
+            news = self.news.copy()
+            self.news.clear()
         if self._callers_loop is None:
             self._tell(news)
         elif news:
@@ -319,13 +348,23 @@ class Session:
                 self._callers_loop.call_soon_threadsafe(self._tell, news)
 
     def _tell(self, news: News) -> None:
-        for promise, word in news:
+        for promise, word, put in news:
+            if put is not None:
+                self._hear(put, promise)
             if promise.done():
                 continue
             if isinstance(word, TidelockError):
                 promise.set_exception(TidelockError(word.code, word.message))
             else:
                 promise.set_result(word)
+
+    def _hear(self, put: Call, promise: Promise) -> None:
+        with self.lock:
+            if promise.done():
+                self.putters.abandon(put)
+            else:
+                self.putters.heard(put)
+                self._keep_ticking()
 
     def _may_forget(self) -> bool:
         """An item that was taken but not acknowledged exists only under this name, so the name has to stay."""

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from tidelock._errors import TidelockError
 from tidelock._session import Session
 from tidelock._values import Completed
-from tidelock._window import NEVER, Operation, Promise
+from tidelock._window import Promise
 
 _MIN_STOCK = 64
 _TOO_SOON_SECONDS = 0.4
@@ -24,10 +24,6 @@ class Subscription:
         self._stock = min(_MIN_STOCK, session.options.window)
         self._topped_up_at = time.monotonic() - _TOO_SOON_SECONDS
         self._waiters: list[Promise] = []
-        answers = session.answers
-        answers.subscribed = True
-        unheard = (answers.unheard.pop(seq) for seq in sorted(answers.unheard))
-        answers.inbox.extend(take.word for take in unheard if take.reported and isinstance(take.word, Completed))
         session.on_progress = self._on_progress
 
     def poll(self, new_promise: Callable[[], Promise]) -> Completed | Promise | None:
@@ -38,10 +34,10 @@ class Subscription:
                 return None
             session.require_open()
             self.refill()
-            if not session.answers.inbox:
+            if not session.takers.unclaimed:
                 self._waiters = [waiter for waiter in self._waiters if not waiter.done()] + [new_promise()]
                 return self._waiters[-1]
-            word = session.answers.inbox.popleft()
+            word = session.takers.unclaimed.popitem(last=False)[1]
         if isinstance(word, TidelockError):
             raise word
         return word
@@ -49,10 +45,10 @@ class Subscription:
     def refill(self) -> None:
         """Needs the session's lock."""
         session, window = self._session, self._session.window
-        outstanding = window.unsettled + len(session.answers.inbox)
+        outstanding = session.takers.spare()
         if outstanding > self._stock // 2 or window.room() <= 0:
             return
-        if session.closing_since is not None or session.failure is not None:
+        if not session.is_open():
             return
         now = time.monotonic()
         if now - self._topped_up_at < _TOO_SOON_SECONDS:
@@ -62,12 +58,12 @@ class Subscription:
         self._stock = min(self._stock, session.options.window)
         self._topped_up_at = now
         for _ in range(min(window.room(), self._stock - outstanding)):
-            window.add(Operation(None, None, NEVER))
+            session.takers.start(None)
         session.flush()
 
     def _on_progress(self) -> None:
         session = self._session
         self.refill()
-        if session.answers.inbox or session.failure is not None:
-            session.answers.news += [(waiter, None) for waiter in self._waiters]
+        if session.takers.unclaimed or session.failure is not None:
+            session.news += [(waiter, None, None) for waiter in self._waiters]
             self._waiters.clear()

@@ -7,26 +7,36 @@ gRPC's completions its thread blocks, and with it whoever next collects garbage.
 import asyncio
 import threading
 from collections.abc import Coroutine
+from concurrent import futures
 from concurrent.futures import Future
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
 import grpc
 
 _Result = TypeVar("_Result")
 
 _UNSETTLED = object()
-_SETTLING = threading.Lock()
+
+# Guards all that the network thread shares with others. With a single lock, a signal handler can tell whether the code
+# that it interrupted holds any.
+LOCK = threading.RLock()
 
 
 class _Network:
     def __init__(self) -> None:
-        self._lock = threading.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._thread: threading.Thread | None = None
 
     def run(self, work: Coroutine[None, None, _Result]) -> _Result:
         self.refuse_to_block()
         return self._start(work).result()
+
+    def close(self, closing: Coroutine[None, None, None]) -> None:
+        """Like `run`. A signal handler that holds up the network cannot wait for it, so then the process does."""
+        if cast(Any, LOCK)._is_owned():
+            threading.Thread(target=self.run, args=[closing], name="tidelock-close", daemon=False).start()
+        else:
+            self.run(closing)
 
     async def call(self, work: Coroutine[None, None, _Result]) -> _Result:
         """Waits on the caller's loop. Cancelling the caller cancels the work."""
@@ -42,7 +52,7 @@ class _Network:
         await self.call(watch())
 
     def _start(self, work: Coroutine[None, None, _Result]) -> Future[_Result]:
-        with self._lock:
+        with LOCK:
             if self._loop is None:
                 self._loop = asyncio.new_event_loop()
                 # gRPC stays up from now on. Otherwise the finalizer of its last object would wait for its thread.
@@ -62,14 +72,16 @@ NETWORK = _Network()
 class Pending(Generic[_Result]):
     """The result of an operation that has been started.
 
-    A standard future costs more than all the rest of a put, so one is made only for a caller who has to wait or asks.
+    A standard future costs more than all the rest of a put, so one is made only for a caller who asks.
     """
 
-    __slots__ = ("_word", "_future")
+    __slots__ = ("_word", "_future", "_gate")
 
     def __init__(self) -> None:
         self._word: Any = _UNSETTLED
         self._future: Future[_Result] | None = None
+        # Locked until there is a result. Unlike a future's condition, a waiter never holds it against the network.
+        self._gate: threading.Lock | None = None
 
     def done(self) -> bool:
         return self._word is not _UNSETTLED
@@ -77,8 +89,7 @@ class Pending(Generic[_Result]):
     def result(self, timeout: float | None = None) -> _Result:
         """Waits for the result. This timeout only ends the wait, with a future's `TimeoutError`."""
         if self._word is _UNSETTLED:
-            NETWORK.refuse_to_block()
-            return self.future().result(timeout)
+            self._wait(timeout)
         if isinstance(self._word, BaseException):
             raise self._word
         result: _Result = self._word
@@ -86,7 +97,7 @@ class Pending(Generic[_Result]):
 
     def future(self) -> Future[_Result]:
         """The same as a standard future, which cannot be cancelled. Its callbacks run on the network thread."""
-        with _SETTLING:
+        with LOCK:
             if self._future is None:
                 self._future = Future()
                 self._future.set_running_or_notify_cancel()
@@ -96,13 +107,28 @@ class Pending(Generic[_Result]):
 
     def set_result(self, word: object, /) -> None:
         """For the client's own use."""
-        with _SETTLING:
+        with LOCK:
             self._word = word
-            future = self._future
+            future, gate = self._future, self._gate
+        if gate is not None:
+            gate.release()
         if future is not None:
             self._pass_on(future)
 
     set_exception = set_result
+
+    def _wait(self, timeout: float | None) -> None:
+        NETWORK.refuse_to_block()
+        with LOCK:
+            if self._word is not _UNSETTLED:
+                return
+            if self._gate is None:
+                gate = threading.Lock()
+                gate.acquire()
+                self._gate = gate
+        if not self._gate.acquire(timeout=-1 if timeout is None else max(0, timeout)):
+            raise futures.TimeoutError
+        self._gate.release()
 
     def _pass_on(self, future: Future[_Result]) -> None:
         if isinstance(self._word, BaseException):

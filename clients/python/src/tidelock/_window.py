@@ -9,7 +9,7 @@ from typing import Any, Protocol
 
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import TidelockError
-from tidelock._values import Outcome, Payload
+from tidelock._values import Outcome, Payload, Refused
 
 NEVER = math.inf
 # How long after its timeout an operation waits for the cluster's own verdict.
@@ -36,37 +36,50 @@ class Promise(Protocol):
         """Wakes whoever waits, with an error."""
 
 
-class Operation:
-    __slots__ = (
-        "seq",
-        "value",
-        "promise",
-        "deadline",
-        "give_up_at",
-        "unsent",
-        "first_sent_at",
-        "word",
-        "reported",
-        "inherited",
-    )
+Word = Outcome | TidelockError
+# The outcome of a call that was cancelled before it had a number.
+CANCELLED = Refused(0, "cancelled")
 
-    def __init__(self, value: Payload | None, promise: Promise | None, deadline: float) -> None:
-        self.value = value
+
+class Call:
+    """One caller's wait for one put or take."""
+
+    __slots__ = ("promise", "deadline", "seq", "word", "cancelled", "abandoned", "told_unknown")
+
+    def __init__(self, promise: Promise, deadline: float) -> None:
         self.promise = promise
-        self.reset(deadline)
-
-    def reset(self, deadline: float) -> None:
-        self.seq = 0
         self.deadline = deadline
-        # When the caller is told that the outcome is unknown.
-        self.give_up_at = deadline + GRACE_SECONDS
+        # A put's number, once it has one.
+        self.seq = 0
+        self.word: Word | None = None
+        self.cancelled = self.abandoned = self.told_unknown = False
+
+
+# Promises to keep once the lock is let go. Each has its word, and the put of which that is the last word.
+News = list[tuple[Promise, object, Call | None]]
+
+
+class Operation:
+    __slots__ = ("seq", "value", "call", "deadline", "give_up_at", "unsent", "first_sent_at", "word", "reported")
+
+    def __init__(self, value: Payload | None, call: Call | None) -> None:
+        self.seq = 0
+        self.value = value
+        self.call = call
+        self.deadline = NEVER if call is None else call.deadline
+        # When the caller is told that the outcome is unknown: only once, and never if it gave no timeout.
+        self.give_up_at = self.deadline + GRACE_SECONDS
         self.unsent = True
         self.first_sent_at: float | None = None
         # How it settled.
-        self.word: Outcome | TidelockError | None = None
+        self.word: Word | None = None
         self.reported = False
-        # Whether its caller is a later one than the caller who started it.
-        self.inherited = False
+
+    def expire(self, now: float) -> None:
+        """Leaves it no time, so that every repeat of it is withdrawn too."""
+        self.deadline = min(self.deadline, now)
+        if self.give_up_at != NEVER:
+            self.give_up_at = min(self.give_up_at, now + GRACE_SECONDS)
 
 
 class Window:
@@ -95,7 +108,7 @@ class Window:
         if operation.value is not None:
             self._put_bytes += len(operation.value.data)
 
-    def settle(self, operation: Operation, word: Outcome | TidelockError) -> None:
+    def settle(self, operation: Operation, word: Word) -> None:
         if operation.unsent:
             operation.unsent = False
             self.unsent -= 1

@@ -10,7 +10,7 @@ from tidelock._ports import Connection, PortReader, PortSession, PortWriter
 from tidelock._session import Session
 from tidelock._threads import NETWORK
 from tidelock._values import Completed, Outcome, Refused
-from tidelock._window import Operation, Promise
+from tidelock._window import Call
 
 __all__ = ["Reader", "Tidelock", "Writer", "connect"]
 
@@ -25,7 +25,10 @@ class _Awaiting(PortSession):
         await saved
 
     async def close(self) -> None:
-        """Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds."""
+        """Cancels what still waits, then saves done or erases a throwaway name.
+
+        It gives up after five seconds, and raises if a durable name's done may not be saved.
+        """
         await NETWORK.finish(self._session.close())
 
     async def __aenter__(self: _Self) -> _Self:
@@ -34,38 +37,37 @@ class _Awaiting(PortSession):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _wait(self, operation: Operation, promise: Promise) -> None:
-        try:
-            await cast("asyncio.Future[object]", promise)
-        except asyncio.CancelledError:
-            self._session.withdraw(operation)
-            raise
-
 
 class Writer(PortWriter, _Awaiting):
     """Puts values to one port, in the order of the calls."""
 
     async def put(self, value: object, timeout: float | None = None) -> Outcome:
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
-        return await (await self.submit(value, timeout))
+        outcome: asyncio.Future[Outcome] = asyncio.Future()
+        with self._calling(outcome, timeout) as call:
+            await self._admit(value, call)
+            return await outcome
 
     async def submit(self, value: object, timeout: float | None = None) -> asyncio.Future[Outcome]:
         """Starts a put, waiting only for room in the window. Cancelling the future does not stop the put."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        operation, admission = self._start(value, timeout, outcome)
-        if admission is not None:
-            await self._wait(operation, admission)
+        with self._calling(outcome, timeout) as call:
+            await self._admit(value, call)
         return outcome
 
     async def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
         """Waits again for a put whose outcome was unknown. Putting the value again could double it."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        self._repeat(seq, timeout, outcome)
-        return await outcome
+        with self._repeating(seq, outcome, timeout):
+            return await outcome
 
     async def kept_outcomes(self) -> list[Completed | Refused]:
         """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
         return await NETWORK.call(self._kept_outcomes())
+
+    async def _admit(self, value: object, call: Call) -> None:
+        if (admission := self._start(value, call)) is not None:
+            await cast("asyncio.Future[None]", admission)
 
 
 class Reader(PortReader, _Awaiting):
@@ -74,11 +76,9 @@ class Reader(PortReader, _Awaiting):
     async def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is cancelled, the next take gets its item."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        operation, admission = self._start(timeout, outcome)
-        if admission is not None:
-            await self._wait(operation, admission)
-        await self._wait(operation, outcome)
-        return outcome.result()
+        with self._calling(outcome, timeout) as call:
+            self._start(call)
+            return await outcome
 
     def __aiter__(self) -> "Reader":
         return self

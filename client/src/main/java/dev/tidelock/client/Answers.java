@@ -1,33 +1,42 @@
 package dev.tidelock.client;
 
+import dev.tidelock.client.News.Failure;
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.Window.Slot;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.NotCompleted;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Applies the cluster's answers to a {@link Window}, and queues what the callbacks must hear. Everything runs on the
- * loop, and all but {@link #deliver} under the session's lock.
- */
+/** Applies the cluster's answers to a {@link Window}, and reports how each operation ends. Needs the session's lock. */
 final class Answers {
     /** How long after its timeout an operation waits for the cluster's own verdict. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Failure(long seq, TidelockException error) {}
+    /** Passes words on to the callers. */
+    interface Listener {
+        void onUnknown(Call call, Outcome.Unknown unknown);
+
+        /** The word is an {@link Outcome} or a {@link Failure}. Completions come in order of {@code seq}. */
+        void onLastWord(long seq, Call call, Object word);
+    }
 
     private final Window window;
-    private final List<Callback> callbacks = new ArrayList<>();
-    /** An {@link Outcome} or a {@link Failure} for each of the callbacks. */
-    private final List<Object> news = new ArrayList<>();
+    private final Listener listener;
     /** Every operation below this has had its last word. */
     private long reportFrom;
+    /** The first rejection that left a gap in the numbers, and what it means for every later operation. */
+    private @Nullable Failure gap;
 
-    Answers(Window window) {
+    Answers(Window window, Listener listener) {
         this.window = window;
+        this.listener = listener;
+    }
+
+    /** Why the session can start nothing more, if a rejection has left a gap. */
+    @Nullable
+    TidelockException gapError() {
+        return gap == null ? null : gap.error();
     }
 
     /** Every operation up to this one has been answered. */
@@ -52,11 +61,7 @@ final class Answers {
         return bytes;
     }
 
-    /**
-     * Returns whether the operation has to be sent again.
-     *
-     * @throws TidelockException if the session cannot go on
-     */
+    /** Returns whether the operation has to be sent again. */
     boolean notCompleted(NotCompleted answer, long nowNanos) {
         long seq = answer.getSeq();
         Slot slot = waiting(seq);
@@ -64,13 +69,17 @@ final class Answers {
             return false;
         }
         if (answer.hasRefused()) {
-            end(slot, new Outcome.Refused(seq, answer.getRefused()));
+            end(seq, new Outcome.Refused(seq, answer.getRefused()));
+            return false;
+        }
+        if (gap != null && seq > gap.seq()) {
+            fail(seq, gap.error());
             return false;
         }
         if (answer.hasRejected()) {
             TidelockException error = TidelockException.of(answer.getRejected());
             if (error.code() != Code.TOO_MANY) {
-                reject(seq, slot, error);
+                reject(seq, error, nowNanos);
                 return false;
             }
         } else if (slot.overdueNanos(nowNanos) >= 0) {
@@ -85,7 +94,7 @@ final class Answers {
         boolean timed = false;
         for (long seq = Math.max(reportFrom, window.first()); seq < window.next(); seq++) {
             Slot slot = window.slot(seq);
-            if (!slot.settled && !slot.toldUnknown && slot.timeoutNanos != Window.NO_TIMEOUT) {
+            if (slot.mayTellUnknown()) {
                 if (slot.overdueNanos(nowNanos) >= GRACE_NANOS) {
                     tellUnknown(seq, slot, reason);
                 } else {
@@ -96,49 +105,53 @@ final class Answers {
         return timed;
     }
 
+    /** What was sent may have happened. An item behind a take in doubt stays kept, so that none comes out of order. */
     void failAll(TidelockException error) {
+        TidelockException inDoubt = error.inDoubt();
         for (long seq = window.first(); seq < window.next(); seq++) {
             Slot slot = window.slot(seq);
-            lastWord(slot, slot.early != null ? slot.early : new Failure(seq, error));
-        }
-    }
-
-    /** Calls the callbacks. One that throws is reported as its thread's uncaught exception, and harms no other. */
-    void deliver() {
-        for (int i = 0; i < callbacks.size(); i++) {
-            try {
-                if (news.get(i) instanceof Failure failure) {
-                    callbacks.get(i).onError(failure.seq(), failure.error());
-                } else {
-                    callbacks.get(i).onOutcome((Outcome) news.get(i));
-                }
-            } catch (RuntimeException | AssertionError e) {
-                Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+            if (slot.early != null && slot.early.value() == null) {
+                lastWord(seq, slot.early);
+            } else {
+                lastWord(seq, new Failure(seq, slot.everSent ? inDoubt : error));
             }
         }
-        callbacks.clear();
-        news.clear();
     }
 
-    private void reject(long seq, Slot slot, TidelockException error) {
+    private void reject(long seq, TidelockException error, long nowNanos) {
         if (error.code() == Code.GONE || error.code() == Code.CONFLICT) {
-            end(slot, new Failure(seq, error));
+            end(seq, new Failure(seq, error));
             return;
         }
-        // The seq is still free, and the cluster holds every later operation until it is used.
-        window.settle(slot);
-        lastWord(slot, new Failure(seq, error));
-        if (seq != window.next() - 1) {
-            throw new TidelockException(
-                    error.code(), "no operation after seq " + seq + " happened, because of it: " + error.getMessage());
+        fail(seq, error);
+        if (seq == window.next() - 1) {
+            window.retractNewest();
+            return;
         }
-        window.retractNewest();
+        // The seq is still free, and the cluster would hold every later operation until someone used it. So each that
+        // was sent goes again with no time left, and fails when the cluster says that it has let go of it.
+        String why = "no operation after seq " + seq + " happened, because of it: " + error.getMessage();
+        gap = new Failure(seq, new TidelockException(error.code(), why));
+        for (long later = seq + 1; later < window.next(); later++) {
+            Slot slot = window.slot(later);
+            if (!slot.settled && !slot.everSent) {
+                fail(later, gap.error());
+            } else if (slot.expire(nowNanos)) {
+                window.sendAgain(later);
+            }
+        }
     }
 
-    private void end(Slot slot, Object word) {
-        window.settle(slot);
-        lastWord(slot, word);
-        window.release(slot);
+    /** Its seq stays unused, so {@code done} must not pass it. */
+    private void fail(long seq, TidelockException error) {
+        window.settle(window.slot(seq));
+        lastWord(seq, new Failure(seq, error));
+    }
+
+    private void end(long seq, Object word) {
+        window.settle(window.slot(seq));
+        lastWord(seq, word);
+        window.release(window.slot(seq));
         reportInOrder();
     }
 
@@ -148,7 +161,7 @@ final class Answers {
             Slot slot = window.slot(reportFrom);
             Outcome.Completed completed = slot.early;
             if (completed != null) {
-                lastWord(slot, completed);
+                lastWord(reportFrom, completed);
                 if (completed.value() == null) {
                     window.release(slot);
                 }
@@ -157,19 +170,18 @@ final class Answers {
     }
 
     private void tellUnknown(long seq, Slot slot, String reason) {
-        if (!slot.toldUnknown && slot.callback != null) {
+        if (slot.mayTellUnknown() && slot.call != null) {
             slot.toldUnknown = true;
-            callbacks.add(slot.callback);
-            news.add(new Outcome.Unknown(seq, reason));
+            listener.onUnknown(slot.call, new Outcome.Unknown(seq, reason));
         }
     }
 
-    private void lastWord(Slot slot, Object word) {
-        if (slot.callback != null) {
-            callbacks.add(slot.callback);
-            news.add(word);
+    private void lastWord(long seq, Object word) {
+        Slot slot = window.slot(seq);
+        if (slot.call != null) {
+            listener.onLastWord(seq, slot.call, word);
         }
-        slot.callback = null;
+        slot.call = null;
         slot.early = null;
     }
 

@@ -3,6 +3,7 @@ package dev.tidelock.client;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -28,10 +29,22 @@ final class Futures {
         } catch (InterruptedException e) {
             throw interrupted();
         } catch (ExecutionException e) {
-            Throwable cause = e.getCause() == null ? e : e.getCause();
-            Throwables.throwIfUnchecked(cause);
-            throw new IllegalStateException(cause);
+            throw unwrap(e);
         }
+    }
+
+    static <T> T awaitUninterruptibly(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw unwrap(e);
+        }
+    }
+
+    private static RuntimeException unwrap(Exception e) {
+        Throwable cause = e.getCause() == null ? e : e.getCause();
+        Throwables.throwIfUnchecked(cause);
+        return new IllegalStateException(cause);
     }
 
     static TidelockException interrupted() {

@@ -1,22 +1,18 @@
 package dev.tidelock.client;
 
 import java.time.Duration;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes items from one port. A null timeout waits for as long as it takes, through any failover.
  *
  * <p>The cluster keeps each item until it is {@linkplain #acknowledge acknowledged}, and gives it again, with the same
- * {@code seq}, to the next session of this name.
+ * {@code seq}, to the next session of this name. Items go to callers in the order of their calls. If one stops waiting,
+ * by an unknown outcome, an interrupt, or a cancel or timeout of its future, the next caller gets its item.
  */
 public final class PortReader extends PortSession {
-    /** Takes that ended as unknown. They may yet bring an item, so later takes go on with them. */
-    private final ConcurrentNavigableMap<Long, CompletableFuture<Outcome>> unknown = new ConcurrentSkipListMap<>();
-
     private volatile @Nullable Subscription subscription;
 
     PortReader(Session session) {
@@ -29,7 +25,17 @@ public final class PortReader extends PortSession {
 
     public Outcome take(@Nullable Duration timeout) {
         Loop.refuseToBlock();
-        return Futures.await(start(timeout));
+        Pending pending = new Pending();
+        Call call = start(pending, timeout);
+        try {
+            return Futures.await(pending.outcome);
+        } catch (TidelockException e) {
+            if (session.abandon(call)) {
+                throw e;
+            }
+            // If this was an interrupt, the answer has won the race with it.
+            return Futures.awaitUninterruptibly(pending.outcome);
+        }
     }
 
     public CompletableFuture<Outcome> takeAsync() {
@@ -37,7 +43,19 @@ public final class PortReader extends PortSession {
     }
 
     public CompletableFuture<Outcome> takeAsync(@Nullable Duration timeout) {
-        return Futures.offLoop(start(timeout), completions);
+        Pending pending = new Pending();
+        Call call = start(pending, timeout);
+        return completions.of(pending.outcome, new Completions.Fate() {
+            @Override
+            public boolean abandon() {
+                return session.abandon(call);
+            }
+
+            @Override
+            public void cancel() {
+                session.revoke(call);
+            }
+        });
     }
 
     /**
@@ -45,7 +63,11 @@ public final class PortReader extends PortSession {
      * more than there is {@link #room} for.
      */
     public long take(int count, @Nullable Duration timeout, Callback callback) {
-        return session.submit(null, count, timeout, callback);
+        int window = session.options.window();
+        if (count < 1 || count > window) {
+            throw new IllegalArgumentException("the count must be from 1 to " + window + ", not " + count);
+        }
+        return session.take(Call.several(count, callback, timeout));
     }
 
     /** Keeps enough takes outstanding for the port's rate, within the window, until the reader is closed. */
@@ -67,23 +89,9 @@ public final class PortReader extends PortSession {
         }
     }
 
-    private CompletableFuture<Outcome> start(@Nullable Duration timeout) {
-        Map.Entry<Long, CompletableFuture<Outcome>> earlier = unknown.pollFirstEntry();
-        if (earlier == null) {
-            Pending pending = new Pending(unknown::put);
-            take(1, timeout, pending);
-            return pending.outcome;
-        }
-        return Pending.within(earlier.getValue(), earlier.getKey(), timeout)
-                .thenComposeAsync(
-                        outcome -> {
-                            if (outcome instanceof Outcome.Unknown) {
-                                unknown.put(earlier.getKey(), earlier.getValue());
-                            }
-                            return outcome instanceof Outcome.Refused
-                                    ? start(timeout)
-                                    : CompletableFuture.completedFuture(outcome);
-                        },
-                        Futures.POOL);
+    private Call start(Pending pending, @Nullable Duration timeout) {
+        Call call = new Call(pending, timeout, true);
+        session.take(List.of(call));
+        return call;
     }
 }

@@ -1,14 +1,11 @@
 package dev.tidelock.client;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** What writers and readers have in common. Both are safe to use from any thread. */
 public abstract sealed class PortSession implements AutoCloseable permits PortWriter, PortReader {
     final Session session;
-    /** Completes this session's futures one at a time, in order. */
-    final Executor completions = MoreExecutors.newSequentialExecutor(Futures.POOL);
+    final Completions completions = new Completions();
 
     PortSession(Session session) {
         this.session = session;
@@ -62,12 +59,14 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
 
     /** Completes once the cluster has saved {@code done} for all that has been acknowledged so far. */
     public CompletableFuture<Void> saveDone() {
-        return Futures.offLoop(session.saveDone(), completions);
+        return Futures.offLoop(session.saveDone(), Futures.POOL);
     }
 
     /**
      * Cancels what is still waiting, reports the outcomes, and saves {@code done} or erases a throwaway name. It gives
      * up after five seconds.
+     *
+     * @throws TidelockException if a durable name's {@code done} may not be saved, so that its items may come again
      */
     @Override
     public void close() {
@@ -75,6 +74,6 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
     }
 
     public CompletableFuture<Void> closeAsync() {
-        return Futures.offLoop(session.close(), completions);
+        return Futures.offLoop(session.close(), Futures.POOL);
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class PortWriter extends PortSession {
     public static final int MAX_VALUE_BYTES = 2 << 20;
 
-    private final Cache<Long, CompletableFuture<Outcome>> unknown = CacheBuilder.newBuilder()
+    private record Put(Call call, Pending pending) {}
+
+    /** Puts that ended as unknown, or whose callers stopped waiting. */
+    private final Cache<Long, Put> unheard = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumSize(2L * SessionOptions.MAX_WINDOW)
+            .maximumSize(2L * Putters.KEPT_OUTCOMES)
             .build();
 
     PortWriter(Session session) {
@@ -29,7 +33,8 @@ public final class PortWriter extends PortSession {
 
     public Outcome put(Payload value, @Nullable Duration timeout) {
         Loop.refuseToBlock();
-        return Futures.await(start(value, timeout));
+        Put put = start(value, timeout);
+        return await(put, put.pending().outcome);
     }
 
     public CompletableFuture<Outcome> putAsync(Payload value) {
@@ -37,17 +42,29 @@ public final class PortWriter extends PortSession {
     }
 
     public CompletableFuture<Outcome> putAsync(Payload value, @Nullable Duration timeout) {
-        return Futures.offLoop(start(value, timeout), completions);
+        Put put = start(value, timeout);
+        return completions.of(put.pending().outcome, new Completions.Fate() {
+            @Override
+            public boolean abandon() {
+                setAside(put);
+                return true;
+            }
+
+            @Override
+            public void cancel() {
+                setAside(put);
+            }
+
+            @Override
+            public void hear(@Nullable Outcome outcome) {
+                told(put, outcome);
+            }
+        });
     }
 
     /** The cheapest form. Returns the put's {@code seq}. From a callback, call it only while there is {@link #room}. */
     public long put(Payload value, @Nullable Duration timeout, Callback callback) {
-        if (value.bytes().size() > MAX_VALUE_BYTES) {
-            throw new TidelockException(
-                    TidelockException.Code.TOO_LARGE,
-                    "the value has " + value.bytes().size() + " bytes, and the limit is " + MAX_VALUE_BYTES);
-        }
-        return session.submit(value, 1, timeout, callback);
+        return submit(value, new Call(callback, timeout, false));
     }
 
     /**
@@ -60,11 +77,17 @@ public final class PortWriter extends PortSession {
 
     /** Waits again for a blocking or future put whose outcome was unknown. Putting the value again could double it. */
     public Outcome repeat(long seq, @Nullable Duration timeout) {
-        CompletableFuture<Outcome> settled = unknown.getIfPresent(seq);
-        if (settled == null) {
+        Loop.refuseToBlock();
+        Put put = unheard.getIfPresent(seq);
+        if (put == null) {
             throw new IllegalArgumentException("put " + seq + " on " + port() + " did not end as unknown");
         }
-        return Futures.await(Pending.within(settled, seq, timeout));
+        CompletableFuture<Outcome> answer = put.pending().settled.copy();
+        if (timeout != null) {
+            Outcome unknown = new Outcome.Unknown(seq, "the cluster has still not settled it");
+            var unused = answer.completeOnTimeout(unknown, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        return await(put, answer);
     }
 
     /**
@@ -76,9 +99,47 @@ public final class PortWriter extends PortSession {
         return Futures.await(new KeptPuts(session.servers, port(), client()).read());
     }
 
-    private CompletableFuture<Outcome> start(Payload value, @Nullable Duration timeout) {
-        Pending pending = new Pending(unknown::put);
-        put(value, timeout, pending);
-        return pending.outcome;
+    private Put start(Payload value, @Nullable Duration timeout) {
+        Pending pending = new Pending();
+        Call call = new Call(pending, timeout, true);
+        submit(value, call);
+        return new Put(call, pending);
+    }
+
+    private long submit(Payload value, Call call) {
+        if (value.bytes().size() > MAX_VALUE_BYTES) {
+            throw new TidelockException(
+                    TidelockException.Code.TOO_LARGE,
+                    "the value has " + value.bytes().size() + " bytes, and the limit is " + MAX_VALUE_BYTES);
+        }
+        return session.put(value, call);
+    }
+
+    private Outcome await(Put put, CompletableFuture<Outcome> answer) {
+        try {
+            Outcome outcome = Futures.await(answer);
+            told(put, outcome);
+            return outcome;
+        } catch (TidelockException e) {
+            if (answer.isCompletedExceptionally()) {
+                told(put, null);
+            } else {
+                setAside(put);
+            }
+            throw e;
+        }
+    }
+
+    private void told(Put put, @Nullable Outcome outcome) {
+        if (outcome instanceof Outcome.Unknown) {
+            put.call().toldUnknown = true;
+            setAside(put);
+        } else {
+            session.heard(put.call());
+        }
+    }
+
+    private void setAside(Put put) {
+        unheard.put(put.call().seq, put);
     }
 }

@@ -9,7 +9,7 @@ import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import io.netty.channel.EventLoop;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,6 +27,9 @@ final class Session implements Link.Listener {
     private static final int CLOSE_TICKS = Loop.ticks(5_000);
     private static final int MAX_BACK_OFF_TICKS = Loop.ticks(200);
 
+    /** The outcome of a call that was cancelled before it had a number. */
+    static final Outcome CANCELLED = new Outcome.Refused(0, "cancelled");
+
     final String port;
     final SessionOptions options;
 
@@ -36,6 +39,9 @@ final class Session implements Link.Listener {
     private final Link link;
     private final Window window;
     private final Answers answers;
+    private final News news = new News();
+    private final Putters putters = new Putters(news);
+    private final Takers takers;
     private final Pacer pacer = new Pacer();
     private final Consumer<Session> onEnd;
     private final Runnable ticker = this::tick;
@@ -49,6 +55,7 @@ final class Session implements Link.Listener {
     private long firstSeq;
     private long releasedByCaller;
     private int blockedCallers;
+    private long cancels;
     private long unsentBytes;
     private long ticks;
     private long closingSinceTick = -1;
@@ -59,6 +66,8 @@ final class Session implements Link.Listener {
     private boolean hasTimeouts;
     private boolean cancelWanted;
     private boolean forgetSent;
+    /** Whether {@code close} has nothing more to say of {@code done}. */
+    private boolean doneAccountedFor;
 
     Session(Servers servers, String port, SessionOptions options, boolean puts, Consumer<Session> onEnd) {
         this.servers = servers;
@@ -68,7 +77,8 @@ final class Session implements Link.Listener {
         this.onEnd = onEnd;
         loop = servers.loop().executor();
         window = new Window(options.window());
-        answers = new Answers(window);
+        takers = new Takers(window, news);
+        answers = new Answers(window, puts ? putters : takers);
         boolean resume = !options.forgetOnClose() && !options.shared();
         Open open = Open.newBuilder()
                 .setPort(port)
@@ -104,31 +114,56 @@ final class Session implements Link.Listener {
         return window.isBacklogged();
     }
 
-    /** How many operations fit the window now. None do once the session is closing. */
-    synchronized int room() {
-        return failure != null || isClosing() ? 0 : window.room();
+    synchronized int waitingTakers() {
+        return takers.waiting();
     }
 
-    /** Waits for room, adds {@code count} puts of the value or takes, and returns the first {@code seq}. */
-    synchronized long submit(@Nullable Payload value, int count, @Nullable Duration timeout, Callback callback) {
-        if (count < 1 || count > options.window()) {
-            throw new IllegalArgumentException("the count must be from 1 to " + options.window() + ", not " + count);
+    /** How many operations fit the window now. None do once the session is closing. */
+    synchronized int room() {
+        return isOpen() ? window.room() + takers.spare() : 0;
+    }
+
+    /** Waits for room, adds a put, and returns its {@code seq}. */
+    synchronized long put(Payload value, Call call) {
+        if (!awaitRoom(List.of(call))) {
+            return CANCELLED.seq();
         }
-        long timeoutNanos = timeout == null ? Window.NO_TIMEOUT : Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
-        long nowNanos = System.nanoTime();
-        awaitRoom(count, timeoutNanos, nowNanos);
-        long seq = window.next();
-        for (int i = 0; i < count; i++) {
-            window.add(value, timeoutNanos, callback, nowNanos);
+        call.seq = window.next();
+        putters.makeRoomFor(call.seq, port);
+        if (call.hearsOnce && !options.forgetOnClose() && !options.shared()) {
+            putters.hold(call);
         }
-        hasTimeouts |= timeout != null;
-        unsentBytes += value == null ? 0 : value.bytes().size();
-        if (unsentBytes >= Window.MESSAGE_BYTES || window.room() == 0) {
-            flushIn(0);
-        } else if (!flushSoon && !flushLater) {
-            flushIn(pacer.delayNanos(window.unsettled() > window.unsent(), nowNanos));
+        window.add(value, call);
+        unsentBytes += value.bytes().size();
+        submitted(call);
+        return call.seq;
+    }
+
+    /** Waits for room, adds takes that have one timeout, and returns the {@code seq} that the first waits for. */
+    synchronized long take(List<Call> calls) {
+        if (!awaitRoom(calls)) {
+            return CANCELLED.seq();
         }
+        long seq = takers.nextSeq();
+        calls.forEach(takers::add);
+        submitted(calls.get(0));
         return seq;
+    }
+
+    /** Leaves a take's item to the next caller. Returns false if this one's answer is already on its way. */
+    synchronized boolean abandon(Call take) {
+        return takers.abandon(take);
+    }
+
+    /** Like {@link #abandon}, but an item that is on its way goes to the next caller too. */
+    synchronized void revoke(Call take) {
+        takers.revoke(take);
+        flushIn(0);
+    }
+
+    /** Lets {@code done} pass a blocking or future put. */
+    synchronized void heard(Call put) {
+        putters.heard(put);
     }
 
     synchronized void acknowledge(long seq) {
@@ -136,32 +171,32 @@ final class Session implements Link.Listener {
             return;
         }
         Slot slot = window.slot(seq);
-        if (!window.holds(seq) || !slot.settled || slot.early != null) {
+        if (!window.holds(seq) || !slot.settled || slot.early != null || takers.isUnclaimed(seq)) {
             throw new IllegalArgumentException("take " + seq + " on " + port + " has not been answered");
         }
         window.release(slot);
         wakeCallers();
-        if (isClosing() || done.isUrgent()) {
+        if (startTakes() || isClosing() || done.isUrgent()) {
             flushIn(0);
         }
     }
 
     /** The mark on each operation lets the cancellation outlive a failover: it is repeated with no time left. */
     synchronized void cancel() {
+        long nowNanos = System.nanoTime();
         for (long seq = window.first(); seq < window.next(); seq++) {
-            Slot slot = window.slot(seq);
-            if (!slot.settled && slot.overdueNanos(System.nanoTime()) < 0) {
-                slot.submittedNanos = System.nanoTime();
-                slot.timeoutNanos = 0;
-                hasTimeouts = true;
-                cancelWanted = true;
-            }
+            cancelWanted |= window.slot(seq).expire(nowNanos);
         }
+        takers.cancel();
+        hasTimeouts = true;
+        cancels++;
+        wakeCallers();
         flushIn(0);
     }
 
     synchronized void releaseThrough(long seq) {
         releasedByCaller = Math.max(releasedByCaller, seq);
+        putters.releaseThrough(seq);
         flushIn(0);
     }
 
@@ -173,14 +208,14 @@ final class Session implements Link.Listener {
         return done.whenSaved();
     }
 
+    /** Fails, once, if the session has ended with the {@code done} of a durable name unsaved. */
     synchronized CompletableFuture<Void> close() {
         if (!isClosing() && failure == null) {
             closingSinceTick = ticks;
             done.sendAgain();
             cancel();
-            wakeCallers();
         }
-        return ended;
+        return ended.thenRun(this::requireDoneSaved);
     }
 
     @Override
@@ -196,6 +231,8 @@ final class Session implements Link.Listener {
                 long resumeAt = puts || options.shared() ? state.getNextSeq() : state.getDone() + 1;
                 firstSeq = options.firstSeq() > 0 ? options.firstSeq() : resumeAt;
                 window.startAt(firstSeq);
+                takers.ownFrom(options.firstSeq() > 0 ? 0 : state.getNextSeq());
+                done.saved(state.getDone());
             }
             for (long seq = window.first(); seq < window.next(); seq++) {
                 window.sendAgain(seq);
@@ -211,12 +248,8 @@ final class Session implements Link.Listener {
 
     @Override
     public void onResponse(Response response) {
-        try {
-            apply(response);
-        } catch (TidelockException e) {
-            end(e);
-        }
-        answers.deliver();
+        apply(response);
+        news.deliver();
     }
 
     @Override
@@ -243,6 +276,7 @@ final class Session implements Link.Listener {
         if (puts && response.getCompletedCount() > 0 && window.unsettled() > 0) {
             pacer.answered(nowNanos - window.slot(window.first()).submittedNanos, response.getRequestGapMs());
         }
+        boolean hadGap = answers.gapError() != null;
         boolean wasFull = window.flight.isFull();
         long flightBytes = window.flight.bytes();
         long waitedNanos = nowNanos - window.slot(window.first()).sentNanos;
@@ -258,7 +292,10 @@ final class Session implements Link.Listener {
         }
         done.saved(response.getDoneSaved());
         window.flight.answered(flightBytes, waitedNanos);
-        if (isClosing() || (wasFull && window.unsent() > 0)) {
+        if (answers.gapError() != null && !hadGap) {
+            done.sendAgain();
+        }
+        if (startTakes() || !isOpen() || (wasFull && window.unsent() > 0)) {
             flushIn(0);
         }
         wakeCallers();
@@ -277,14 +314,15 @@ final class Session implements Link.Listener {
                 trouble = "closed before the outcome was known: " + link.trouble();
             }
             if (hasTimeouts && ticks % EXPIRY_TICKS == 0) {
-                hasTimeouts = answers.expire(System.nanoTime(), link.trouble());
+                boolean takersWait = takers.expire(System.nanoTime(), port);
+                hasTimeouts = answers.expire(System.nanoTime(), link.trouble()) || takersWait;
             }
             if (ticks == backOffUntilTick || (ticks % LAZY_DONE_TICKS == 0 && done.isUnsent())) {
                 flushIn(0);
             }
-            expectsAnswers = window.unsettled() > 0 || isClosing() || done.isAwaited();
+            expectsAnswers = window.unsettled() > 0 || !isOpen() || done.isAwaited();
         }
-        answers.deliver();
+        news.deliver();
         if (trouble != null) {
             end(new TidelockException(opened.isDone() ? Code.CLOSED : Code.UNREACHABLE, trouble));
         } else {
@@ -302,12 +340,36 @@ final class Session implements Link.Listener {
         }
     }
 
+    private void submitted(Call call) {
+        hasTimeouts |= call.isTimed();
+        if (unsentBytes >= Window.MESSAGE_BYTES || window.room() == 0 || (!puts && !news.isEmpty())) {
+            flushIn(0);
+        } else if (!flushSoon && !flushLater) {
+            flushIn(pacer.delayNanos(window.unsettled() > window.unsent(), call.startNanos));
+        }
+    }
+
+    /** Replaces takes that ended and left a caller waiting. Returns whether there is anything to send or tell. */
+    private boolean startTakes() {
+        if (puts || failure != null || answers.gapError() != null) {
+            return false;
+        }
+        long next = window.next();
+        int waiting = takers.waiting();
+        takers.startTakes();
+        boolean changed = window.next() != next || takers.waiting() != waiting;
+        hasTimeouts |= changed;
+        return changed;
+    }
+
     private void flush() {
         for (Request request = nextRequest(); request != null; request = nextRequest()) {
             link.send(request);
         }
-        if (hasClosed()) {
-            end(closed());
+        news.deliver();
+        TidelockException last = finished();
+        if (last != null) {
+            end(last);
         }
     }
 
@@ -324,7 +386,7 @@ final class Session implements Link.Listener {
             forgetSent = true;
             return request.setForget(true).build();
         }
-        done.addTo(request, isClosing());
+        done.addTo(request, !isOpen());
         if (cancelWanted) {
             // A request's cancel follows its operations, and those that came after the call must not be caught by it.
             cancelWanted = false;
@@ -338,8 +400,13 @@ final class Session implements Link.Listener {
         return request.build();
     }
 
+    /** A writer's first put releases the outcomes of the name's earlier sessions. */
     private long released() {
-        return Math.max(releasedByCaller, options.shared() || window.first() <= firstSeq ? 0 : window.first() - 1);
+        long through = window.first() - 1;
+        if (window.first() <= firstSeq) {
+            through = puts && window.next() > firstSeq ? Math.min(through, atOpen.getNextSeq() - 1) : 0;
+        }
+        return Math.max(releasedByCaller, options.shared() ? 0 : Math.min(through, putters.heardThrough()));
     }
 
     /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
@@ -347,24 +414,42 @@ final class Session implements Link.Listener {
         return options.forgetOnClose() && window.first() == window.next();
     }
 
-    private synchronized boolean hasClosed() {
-        return isClosing() && (firstSeq == 0 || (window.unsettled() == 0 && !mayForget() && done.isSaved()));
+    /** The error to end with, once a session that is closing or has a gap has nothing left to wait for. */
+    private synchronized @Nullable TidelockException finished() {
+        boolean settled = firstSeq == 0 || (window.unsettled() == 0 && !mayForget() && done.isSaved());
+        if (failure != null || isOpen() || !settled) {
+            return null;
+        }
+        doneAccountedFor = true;
+        return isClosing() ? closed() : answers.gapError();
+    }
+
+    private synchronized void requireDoneSaved() {
+        boolean unsaved = !doneAccountedFor && !options.forgetOnClose() && !done.isSaved();
+        doneAccountedFor = true;
+        if (unsaved && failure != null) {
+            throw new TidelockException(Code.CLOSED, "done may not be saved on " + port + ": " + failure.getMessage());
+        }
     }
 
     private boolean isClosing() {
         return closingSinceTick >= 0;
     }
 
-    private void awaitRoom(int count, long timeoutNanos, long startNanos) {
-        while (failure == null && !isClosing() && window.room() < count) {
+    private boolean isOpen() {
+        return failure == null && !isClosing() && answers.gapError() == null;
+    }
+
+    /** Returns false if the calls were cancelled meanwhile, which they then hear. */
+    private boolean awaitRoom(List<Call> calls) {
+        Call call = calls.get(0);
+        long cancelsBefore = cancels;
+        while (isOpen() && cancels == cancelsBefore && room() < calls.size()) {
             Loop.refuseToBlock();
-            long leftNanos = timeoutNanos == Window.NO_TIMEOUT
-                    ? Long.MAX_VALUE
-                    : timeoutNanos - (System.nanoTime() - startNanos);
+            long leftNanos =
+                    call.isTimed() ? call.timeoutNanos - (System.nanoTime() - call.startNanos) : Long.MAX_VALUE;
             if (leftNanos <= 0) {
-                throw new TidelockException(
-                        Code.TOO_MANY,
-                        "not sent: too many operations on " + port + " are unanswered or unacknowledged");
+                throw noRoom(port);
             }
             blockedCallers++;
             try {
@@ -375,12 +460,20 @@ final class Session implements Link.Listener {
                 blockedCallers--;
             }
         }
-        if (isClosing()) {
-            throw closed();
+        TidelockException error = isClosing() ? closed() : failure != null ? failure : answers.gapError();
+        if (error != null) {
+            throw new TidelockException(error.code(), String.valueOf(error.getMessage()));
         }
-        if (failure != null) {
-            throw new TidelockException(failure.code(), String.valueOf(failure.getMessage()));
+        if (cancels != cancelsBefore) {
+            calls.forEach(cancelled -> news.add(cancelled.callback, CANCELLED));
+            flushIn(0);
         }
+        return cancels == cancelsBefore;
+    }
+
+    static TidelockException noRoom(String port) {
+        return new TidelockException(
+                Code.TOO_MANY, "not sent: too many operations on " + port + " are unanswered or unacknowledged");
     }
 
     private void wakeCallers() {
@@ -400,13 +493,14 @@ final class Session implements Link.Listener {
             }
             failure = error;
             answers.failAll(error);
+            takers.failAll(error);
             done.fail(error);
             wakeCallers();
         }
         link.stop();
         servers.loop().removeTicker(ticker);
         onEnd.accept(this);
-        answers.deliver();
+        news.deliver();
         opened.completeExceptionally(error);
         ended.complete(null);
     }

@@ -14,9 +14,9 @@ final class Subscription implements Callback {
 
     void refill() {
         synchronized (session) {
-            int count = Math.min(session.room(), credits.topUp(session.unsettled()));
+            int count = Math.min(session.room(), credits.topUp(session.waitingTakers()));
             if (count > 0) {
-                session.submit(null, count, null, this);
+                session.take(Call.several(count, this, null));
             }
         }
     }

@@ -98,7 +98,7 @@ public final class Tidelock implements AutoCloseable {
         closed = true;
         CompletableFuture<?>[] closing =
                 List.copyOf(sessions).stream().map(Session::close).toArray(CompletableFuture[]::new);
-        return CompletableFuture.allOf(closing).thenRunAsync(servers::close, executor());
+        return CompletableFuture.allOf(closing).whenCompleteAsync((nothing, error) -> servers.close(), executor());
     }
 
     private CompletableFuture<Session> open(String port, SessionOptions options, boolean puts) {

@@ -22,12 +22,12 @@ public final class TidelockException extends RuntimeException {
         CONFLICT,
         TOO_LARGE,
         TOO_MANY,
-        /** Another session resumed under this client's name. */
+        /** Another session resumed under this client's name. Unanswered operations may or may not have happened. */
         SUPERSEDED,
         FORGOTTEN,
         /** No server answered in time. Whatever was asked may or may not have happened. */
         UNREACHABLE,
-        /** The session or its connection was closed. Unanswered operations may or may not have happened. */
+        /** The session has ended, or its connection was closed. Unanswered operations may or may not have happened. */
         CLOSED,
         INTERNAL
     }
@@ -41,6 +41,15 @@ public final class TidelockException extends RuntimeException {
 
     public Code code() {
         return code;
+    }
+
+    /** What the end of a session by this error means for an operation that was sent and not answered. */
+    TidelockException inDoubt() {
+        return switch (code) {
+            case SUPERSEDED, FORGOTTEN, UNREACHABLE, CLOSED -> this;
+            default ->
+                new TidelockException(Code.CLOSED, "the session ended before the outcome was known: " + getMessage());
+        };
     }
 
     static TidelockException of(Error error) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A session's operations, from the lowest that {@code done} may not pass to the newest. Guarded by the session's lock.
  *
- * <p>An operation is unsent, then sent, then settled, and at last released: a put once its caller has heard the
- * outcome, and a take once its item is acknowledged. Slots are reused, so an operation allocates nothing here.
+ * <p>An operation is unsent, then sent, then settled, and at last released: a put once its outcome is
+ * reported, and a take once its item is acknowledged. Slots are reused, so an operation allocates nothing here.
  */
 final class Window {
     static final long NO_TIMEOUT = -1;
@@ -30,7 +30,7 @@ final class Window {
         Payload value;
         /** Null once the caller has heard the last word. */
         @Nullable
-        Callback callback;
+        Call call;
         /** A completion that waits for earlier operations to be reported. */
         Outcome.@Nullable Completed early;
 
@@ -40,6 +40,7 @@ final class Window {
         long sentNanos;
 
         boolean unsent;
+        boolean everSent;
         boolean repeated;
         boolean inFlight;
         boolean settled;
@@ -49,6 +50,21 @@ final class Window {
         /** How long ago the timeout passed; negative if it has not. */
         long overdueNanos(long nowNanos) {
             return timeoutNanos == NO_TIMEOUT ? Long.MIN_VALUE : nowNanos - submittedNanos - timeoutNanos;
+        }
+
+        /** Leaves it no time, so that every repeat of it is withdrawn too. Returns whether it had any. */
+        boolean expire(long nowNanos) {
+            if (settled || overdueNanos(nowNanos) >= 0) {
+                return false;
+            }
+            submittedNanos = nowNanos;
+            timeoutNanos = 0;
+            return true;
+        }
+
+        /** Only a caller that gave a timeout ever hears that an outcome is unknown. */
+        boolean mayTellUnknown() {
+            return !settled && !toldUnknown && call != null && call.isTimed();
         }
     }
 
@@ -117,15 +133,16 @@ final class Window {
         return slots[(int) seq & (slots.length - 1)];
     }
 
-    void add(@Nullable Payload value, long timeoutNanos, Callback callback, long nowNanos) {
+    void add(@Nullable Payload value, Call call) {
         if (next - first == slots.length) {
             grow();
         }
         Slot slot = slot(next++);
         slot.value = value;
-        slot.callback = callback;
-        slot.submittedNanos = nowNanos;
-        slot.timeoutNanos = timeoutNanos;
+        slot.call = call;
+        slot.submittedNanos = call.startNanos;
+        slot.timeoutNanos = call.timeoutNanos;
+        slot.everSent = false;
         slot.unsent = true;
         slot.repeated = false;
         slot.settled = false;
@@ -206,6 +223,7 @@ final class Window {
                 }
                 timeoutMillis = Math.max(timeoutMillis, millis);
                 slot.unsent = false;
+                slot.everSent = true;
             }
             int waitedMillis = head.repeated
                     ? Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(nowNanos - head.submittedNanos))

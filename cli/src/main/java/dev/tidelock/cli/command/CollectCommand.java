@@ -55,7 +55,7 @@ final class CollectCommand implements Callable<Integer> {
         options.cluster = cluster;
         options.output = output;
         try (Tidelock connection = cluster.connect()) {
-            SessionOptions named = options.session(false);
+            SessionOptions named = options.session();
             PortSession found = open(connection, keep ? named.keepingOutcomes() : named);
             found.close();
             if (found.nextSeqAtOpen() == 1) {
@@ -68,7 +68,7 @@ final class CollectCommand implements Callable<Integer> {
                 SessionOptions reading = named.startingAt(found.doneAtOpen() + 1);
                 PortReader reader = connection.reader(port, keep ? reading.keepingOutcomes() : reading);
                 try (Events events = new Events(connection, reader)) {
-                    TakeStream stream = new TakeStream(reader, events, options, kept, true);
+                    TakeStream stream = new TakeStream(reader, events, options, kept, true, keep);
                     int exitCode = stream.run();
                     if (exitCode != 0) {
                         return exitCode;
@@ -92,15 +92,8 @@ final class CollectCommand implements Callable<Integer> {
     }
 
     private void release(Tidelock connection, long lastSeq) {
-        SessionOptions beside = SessionOptions.named(client).keepingOutcomes();
-        try (PortSession session = open(connection, beside)) {
+        try (PortSession session = open(connection, SessionOptions.named(client).keepingOutcomes())) {
             session.releaseThrough(lastSeq);
-        }
-        // Closing gives up silently if the cluster does not answer; so look again.
-        try (PortSession session = open(connection, beside)) {
-            if (session.doneAtOpen() < lastSeq) {
-                throw Failure.unknown(client + " may still have its outcomes. Run this again.");
-            }
         }
     }
 

@@ -1,30 +1,38 @@
 package dev.tidelock.cli.command;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.Callback;
 import dev.tidelock.client.Outcome;
+import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortSession;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.model.Json;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a session's outcomes to the command's thread, until the session has ended.
  *
- * <p>Ctrl-C, an unknown outcome or {@link #end} closes the session, which cancels what waits. The outcomes that this
- * brings are still delivered, so an operation is reported as unknown only once nothing can settle it behind the
- * user's back: a settled throwaway name is erased, and repeating its operation would then fire it again.
+ * <p>Ctrl-C, an unknown outcome or {@link #end} cancels what waits. The session closes once the command has dealt with
+ * the outcomes that this brings, so that {@code done} covers them. An operation is reported as unknown only once nothing
+ * can settle it behind the user's back: a settled throwaway name is erased, and repeating its operation would then fire
+ * it again.
  */
 final class Events implements Callback, AutoCloseable {
     private static final Duration EXPLAIN_AFTER = Duration.ofMillis(700);
     private static final Duration SIGNAL_PATIENCE = Duration.ofSeconds(8);
+    /** How long a reader stays open for the outcomes of cancelled takes. */
+    private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(3);
 
     /** Each operation ends in one of the first four. */
     sealed interface Event {}
@@ -41,11 +49,19 @@ final class Events implements Callback, AutoCloseable {
     /** The last event. */
     record Ended() implements Event {}
 
-    private final BlockingQueue<Event> queue = new LinkedBlockingQueue<>();
+    /** An empty entry only wakes the command's thread. */
+    private final BlockingQueue<Optional<Event>> queue = new LinkedBlockingQueue<>();
+
     private final CountDownLatch handled = new CountDownLatch(1);
     private final Tidelock cluster;
     private final PortSession session;
     private volatile boolean ending;
+    private long endingSinceNanos;
+    /** Operations whose events the command has not yet been given. */
+    private long unheard;
+
+    private @Nullable CompletableFuture<?> closing;
+    private volatile @Nullable Throwable closeFailure;
     private boolean explained;
 
     Events(Tidelock cluster, PortSession session) {
@@ -53,23 +69,36 @@ final class Events implements Callback, AutoCloseable {
         this.session = session;
     }
 
-    /** Makes Ctrl-C cancel what waits and let the command report it. Otherwise the process just ends. */
-    void endOnSignal() {
+    /**
+     * Makes Ctrl-C cancel what waits and let the command report it. Otherwise the process just ends.
+     *
+     * @param hurry then runs on the signal's thread
+     */
+    void endOnSignal(Runnable hurry) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             end();
-            var _ = Uninterruptibles.awaitUninterruptibly(handled, SIGNAL_PATIENCE);
+            hurry.run();
+            var _ = isHandledWithin(SIGNAL_PATIENCE);
         }));
     }
 
+    boolean isHandledWithin(Duration patience) {
+        return Uninterruptibles.awaitUninterruptibly(handled, patience);
+    }
+
+    /** Call once the last event has been dealt with. */
     Event next() throws InterruptedException {
         while (true) {
-            Event event = queue.poll(EXPLAIN_AFTER.toMillis(), TimeUnit.MILLISECONDS);
-            if (event != null) {
-                return event;
-            }
-            if (!explained && !ending && session.outstanding() > 0) {
+            closeIfDue();
+            Optional<Event> event = queue.poll(EXPLAIN_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+            if (event == null && !explained && !ending && session.outstanding() > 0) {
                 explained = true;
                 Thread.ofPlatform().daemon().start(this::explain);
+            } else if (event != null && event.isPresent()) {
+                synchronized (this) {
+                    unheard--;
+                }
+                return event.get();
             }
         }
     }
@@ -78,14 +107,30 @@ final class Events implements Callback, AutoCloseable {
     synchronized void end() {
         if (!ending) {
             ending = true;
-            var _ = session.closeAsync().whenComplete((_, _) -> queue.add(new Ended()));
+            endingSinceNanos = System.nanoTime();
+            if (session instanceof PortReader) {
+                session.cancel();
+                queue.add(Optional.empty());
+            } else {
+                var _ = closeSession();
+            }
         }
     }
 
-    /** Runs {@code submit} unless the session is ending, and returns whether it did. It must not wait for room. */
-    synchronized boolean unlessEnding(Runnable submit) {
+    /** Why {@code done} was not saved, if the session has ended so. */
+    @Nullable
+    Throwable closeFailure() {
+        return closeFailure;
+    }
+
+    /**
+     * Runs {@code submit}, which starts {@code count} operations, unless the session is ending. Returns whether it did.
+     * It must not wait for room.
+     */
+    synchronized boolean unlessEnding(int count, Runnable submit) {
         if (!ending) {
             submit.run();
+            unheard += count;
         }
         return !ending;
     }
@@ -93,15 +138,15 @@ final class Events implements Callback, AutoCloseable {
     @Override
     public void onOutcome(Outcome outcome) {
         switch (outcome) {
-            case Outcome.Completed completed -> queue.add(new Completed(completed));
-            case Outcome.Refused refused -> queue.add(new Refused(refused.seq(), refused.reason()));
+            case Outcome.Completed completed -> add(new Completed(completed));
+            case Outcome.Refused refused -> add(new Refused(refused.seq(), refused.reason()));
             case Outcome.Unknown _ -> end();
         }
     }
 
     @Override
     public void onError(long seq, TidelockException error) {
-        queue.add(
+        add(
                 switch (error.code()) {
                     case UNREACHABLE, CLOSED, INTERNAL -> new Unknown(seq, String.valueOf(error.getMessage()), false);
                     case SUPERSEDED, FORGOTTEN -> new Unknown(seq, String.valueOf(error.getMessage()), true);
@@ -109,10 +154,32 @@ final class Events implements Callback, AutoCloseable {
                 });
     }
 
-    /** Lets the process exit after a signal. */
+    /** Closes the session, and lets the process exit after a signal. What was reported stands even if that fails. */
     @Override
     public void close() {
+        closeSession().join();
         handled.countDown();
+    }
+
+    private void add(Event event) {
+        queue.add(Optional.of(event));
+    }
+
+    private synchronized void closeIfDue() {
+        boolean overdue = queue.isEmpty() && System.nanoTime() - endingSinceNanos > CANCEL_PATIENCE.toNanos();
+        if (ending && (unheard == 0 || overdue)) {
+            var _ = closeSession();
+        }
+    }
+
+    private synchronized CompletableFuture<?> closeSession() {
+        if (closing == null) {
+            closing = session.closeAsync().handle((_, error) -> {
+                closeFailure = error == null ? null : Throwables.getRootCause(error);
+                return queue.add(Optional.of(new Ended()));
+            });
+        }
+        return closing;
     }
 
     private void explain() {

@@ -1,6 +1,5 @@
 package dev.tidelock.cli.command;
 
-import com.google.common.base.Strings;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -8,15 +7,9 @@ import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Makes sure that a numbered stream passes over only lines that an earlier run put.
@@ -39,7 +32,7 @@ final class NumberedInput {
 
     private final PortWriter writer;
     private final long firstSeq;
-    private final Path notes;
+    private final LocalNote notes;
     /** Where {@code done} may go next, lowest first. */
     private final Deque<Mark> marks = new ArrayDeque<>();
 
@@ -57,11 +50,7 @@ final class NumberedInput {
         nextSeq = firstSeq;
         done = new Mark(writer.doneAtOpen(), digestAtMark);
         marks.add(new Mark(firstSeq - 1, digestAtMark));
-        String stream = String.join("\n", writer.port(), writer.client(), Long.toString(firstSeq));
-        notes = notesFolder()
-                .resolve(Hashing.sha256()
-                        .hashString(stream, StandardCharsets.UTF_8)
-                        .toString());
+        notes = new LocalNote("puts", writer.port(), writer.client(), Long.toString(firstSeq));
     }
 
     static String otherInput(PortWriter writer) {
@@ -88,7 +77,7 @@ final class NumberedInput {
             add(value);
         }
         Mark reached = marks.getLast();
-        if (reached.seq() != doneSeq || !noted().contains(reached.text())) {
+        if (reached.seq() != doneSeq || !notes.read().contains(reached.text())) {
             throw Failure.badInput(("seqs %d to %d are done, and nothing shows that they were these lines.%s\n"
                             + "  If you know that they were, go on with --from-line %d --seq %d")
                     .formatted(firstSeq, doneSeq, otherInput(writer), lines.line() + 1, doneSeq + 1));
@@ -121,27 +110,15 @@ final class NumberedInput {
         }
     }
 
-    private List<String> noted() throws IOException {
-        return Files.isRegularFile(notes) ? Files.readAllLines(notes) : List.of();
-    }
-
     /** Without the note a repeat is refused, which is no reason to stop this run. */
     private void note(List<String> lines) {
         try {
-            Path draft = Files.createTempFile(Files.createDirectories(notesFolder()), "draft", "");
-            Files.write(draft, lines, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(draft, notes, StandardCopyOption.ATOMIC_MOVE);
+            notes.write(lines);
         } catch (IOException e) {
             if (!warned) {
-                Output.note("Cannot write in " + notesFolder() + ", so a repeat of this run will be refused: " + e);
+                Output.note("Cannot write in " + notes.folder() + ", so a repeat of this run will be refused: " + e);
             }
             warned = true;
         }
-    }
-
-    private static Path notesFolder() {
-        String state = Strings.emptyToNull(System.getenv("XDG_STATE_HOME"));
-        String home = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
-        return (state == null ? Path.of(home, ".local/state") : Path.of(state)).resolve("tidelock/puts");
     }
 }

@@ -50,7 +50,7 @@ final class OperationOptions {
 
     /** Numbered puts keep their outcomes, since only against those can the cluster compare a repeat. */
     PortWriter writer(Tidelock connection, String port, boolean single) {
-        SessionOptions options = session(true);
+        SessionOptions options = session();
         if (seq != null && !single) {
             // Ends the name's other runs, and waits until none of their puts is in doubt.
             try (PortWriter resumed = connection.writer(port, options.client())) {
@@ -60,11 +60,9 @@ final class OperationOptions {
         return open(options, session -> connection.writer(port, session), session -> connection.reader(port, session));
     }
 
-    PortReader reader(Tidelock connection, String port, boolean single) {
+    PortReader reader(Tidelock connection, String port) {
         return open(
-                session(single),
-                session -> connection.reader(port, session),
-                session -> connection.writer(port, session));
+                session(), session -> connection.reader(port, session), session -> connection.writer(port, session));
     }
 
     private static <T> T open(
@@ -80,8 +78,8 @@ final class OperationOptions {
         }
     }
 
-    /** With {@code repeatable}, numbered operations keep their outcomes. */
-    SessionOptions session(boolean repeatable) {
+    /** Numbered operations keep their outcomes. */
+    SessionOptions session() {
         if (client == null && seq != null) {
             throw Failure.badInput("--seq numbers the operations of one client, so it needs --client");
         }
@@ -90,7 +88,7 @@ final class OperationOptions {
                 return SessionOptions.throwaway("cli-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
             }
             SessionOptions named = SessionOptions.named(client);
-            return seq == null ? named : repeatable ? named.startingAt(seq).keepingOutcomes() : named.startingAt(seq);
+            return seq == null ? named : named.startingAt(seq).keepingOutcomes();
         } catch (IllegalArgumentException e) {
             throw Failure.badInput(String.valueOf(e.getMessage()));
         }

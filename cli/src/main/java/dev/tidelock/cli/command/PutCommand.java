@@ -53,7 +53,7 @@ final class PutCommand implements Callable<Integer> {
             try (Events events = new Events(cluster, writer)) {
                 // Cancelling would refuse a numbered stream's waiting lines for good, even if it is run again.
                 if (value != null || options.seq == null) {
-                    events.endOnSignal();
+                    events.endOnSignal(() -> {});
                 }
                 return value == null
                         ? new PutStream(writer, events, options, fromLine).run()
@@ -63,7 +63,7 @@ final class PutCommand implements Callable<Integer> {
     }
 
     private int putOne(PortWriter writer, Events events, Payload value) throws InterruptedException {
-        events.unlessEnding(() -> writer.put(value, options.timeout, events));
+        events.unlessEnding(1, () -> writer.put(value, options.timeout, events));
         return switch (events.next()) {
             case Events.Completed(var outcome) -> {
                 options.output.report(

@@ -164,7 +164,7 @@ final class PutStream {
         }
         room.acquireUninterruptibly(units);
         try {
-            return events.unlessEnding(() -> {
+            return events.unlessEnding(1, () -> {
                 if (numbered != null) {
                     numbered.beforePut(value);
                 }

@@ -2,6 +2,7 @@ package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.PortReader;
+import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,11 +44,15 @@ final class TakeCommand implements Callable<Integer> {
         if (count < 1 || (follow && count != 1)) {
             throw Failure.badInput("--count must be at least 1, and cannot go with --follow");
         }
+        if (options.seq != null && (follow || count > SessionOptions.MAX_WINDOW)) {
+            throw Failure.badInput("the cluster keeps the outcomes of numbered takes, so --seq cannot go with --follow,"
+                    + " or with a --count over " + SessionOptions.MAX_WINDOW);
+        }
         long items = follow ? TakeStream.ENDLESS : count;
         try (Tidelock cluster = options.connect()) {
-            PortReader reader = options.reader(cluster, port, items == 1);
+            PortReader reader = options.reader(cluster, port);
             try (Events events = new Events(cluster, reader)) {
-                return new TakeStream(reader, events, options, items, false).run();
+                return new TakeStream(reader, events, options, items, false, options.seq != null).run();
             }
         }
     }

@@ -8,9 +8,11 @@ import dev.tidelock.model.Json;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +25,23 @@ final class TakeStream {
 
     private static final int TAKES_AHEAD_MAX = 2_048;
 
-    /** Unlike System.out, reports a closed pipe. */
-    private final OutputStream stdout = new FileOutputStream(FileDescriptor.out);
+    /** After a signal, the items that were already taken are written for this long. A line may then take as long again. */
+    private static final Duration SIGNAL_GRACE = Duration.ofSeconds(2);
+
+    /** Unlike System.out, reports a closed pipe, and closing it ends a write that is blocked. */
+    private final FileChannel stdout = new FileOutputStream(FileDescriptor.out).getChannel();
 
     private final PortReader reader;
     private final Events events;
     private final OperationOptions options;
     private final boolean keptOnly;
     private final long count;
+    /** Null if the outcomes stay kept, so that a repeat is to write the same lines. */
+    private final @Nullable WrittenItems writtenItems;
+
+    private volatile boolean outOfTime;
+    private volatile boolean writing;
+    private boolean outputClosed;
     private long wanted;
     private long asked;
     private long written;
@@ -39,13 +50,15 @@ final class TakeStream {
     private Events.@Nullable Event setback;
 
     /** With {@code keptOnly}, {@code count} is the number of kept outcomes to read, of which some may be refusals. */
-    TakeStream(PortReader reader, Events events, OperationOptions options, long count, boolean keptOnly) {
+    TakeStream(
+            PortReader reader, Events events, OperationOptions options, long count, boolean keptOnly, boolean keeping) {
         this.reader = reader;
         this.events = events;
         this.options = options;
         this.keptOnly = keptOnly;
         this.count = count;
         wanted = count;
+        writtenItems = keeping ? null : new WrittenItems(reader);
     }
 
     long written() {
@@ -53,7 +66,7 @@ final class TakeStream {
     }
 
     int run() throws InterruptedException {
-        events.endOnSignal();
+        events.endOnSignal(this::hurry);
         ask(options.timeout);
         for (Events.Event event = events.next(); !(event instanceof Events.Ended); event = events.next()) {
             asked--;
@@ -71,15 +84,29 @@ final class TakeStream {
         return conclude();
     }
 
-    /** Asks for few at first and more as items come, so that little is taken for a reader that soon goes away. */
+    private void hurry() {
+        outOfTime = !events.isHandledWithin(SIGNAL_GRACE);
+        if (!events.isHandledWithin(SIGNAL_GRACE) && writing) {
+            try {
+                stdout.close();
+            } catch (IOException e) {
+                Output.note("Cannot close the output: " + e.getMessage());
+            }
+        }
+    }
+
+    /**
+     * Asks for few at first and more as items come, so that little is taken for a reader that soon goes away. Numbered
+     * takes all go at once, so that a repeat asks for the same.
+     */
     private void ask(@Nullable Duration timeout) {
-        long ahead = Math.min(wanted, Math.min(TAKES_AHEAD_MAX, written + 1));
+        long ahead = options.seq != null ? wanted : Math.min(wanted, Math.min(TAKES_AHEAD_MAX, written + 1));
         if (wanted == 0) {
             events.end();
         } else if (asked <= ahead / 2) {
             int more = (int) (ahead - asked);
             try {
-                asked += events.unlessEnding(() -> reader.take(more, timeout, events)) ? more : 0;
+                asked += events.unlessEnding(more, () -> reader.take(more, timeout, events)) ? more : 0;
             } catch (TidelockException ended) {
                 setback = setback == null ? new Events.Rejected(reader.nextSeq(), ended) : setback;
                 events.end();
@@ -94,25 +121,39 @@ final class TakeStream {
 
     private void onRefused(Events.Refused refused) {
         Duration left = timeLeft();
-        boolean ofEarlierRun = options.seq == null && refused.seq() < reader.nextSeqAtOpen();
-        boolean itemsCameSince = written > 0 && left != null && left.isPositive();
+        boolean itemsCameSince = options.seq == null && written > 0 && left != null && left.isPositive();
         if (keptOnly) {
             wanted--;
-        } else if (!ofEarlierRun && !itemsCameSince) {
+        } else if (!itemsCameSince) {
             setback = setback == null ? refused : setback;
             events.end();
         }
     }
 
     private void write(Outcome.Completed outcome) {
-        if (unwritten == 0 && tryToWrite(outcome)) {
-            reader.acknowledge(outcome.seq());
+        if (writtenItems != null && writtenItems.wasWrittenEarlier(outcome)) {
+            release(outcome);
+            wanted -= keptOnly ? 1 : 0;
+        } else if (unwritten == 0 && !outOfTime && canRelease() && tryToWrite(outcome)) {
+            release(outcome);
             written++;
             wanted--;
-            lastItemNanos = System.nanoTime();
         } else {
             unwritten++;
             events.end();
+        }
+    }
+
+    /** Once the session is closing or has ended, the name's next run would get the item again. */
+    private boolean canRelease() {
+        return writtenItems == null || reader.room() > 0;
+    }
+
+    private void release(Outcome.Completed outcome) {
+        reader.acknowledge(outcome.seq());
+        lastItemNanos = System.nanoTime();
+        if (writtenItems != null) {
+            writtenItems.add(outcome);
         }
     }
 
@@ -120,34 +161,81 @@ final class TakeStream {
         String line = options.output.json
                 ? Json.write(Answer.completed(reader, outcome)).toStringUtf8()
                 : Answer.oneLine(outcome.item());
+        ByteBuffer bytes = ByteBuffer.wrap((line + "\n").getBytes(StandardCharsets.UTF_8));
+        writing = true;
         try {
-            stdout.write((line + "\n").getBytes(StandardCharsets.UTF_8));
-            return true;
+            while (bytes.hasRemaining()) {
+                stdout.write(bytes);
+            }
         } catch (IOException closed) {
-            return false;
+            outputClosed = !outOfTime;
         }
+        writing = false;
+        return !bytes.hasRemaining();
     }
 
     private int conclude() {
-        String collect = options.cluster.commandLine(
-                options.client == null
-                        ? List.of("collect", reader.port(), "--client", reader.client(), "--erase")
-                        : List.of(keptOnly ? "collect" : "take", reader.port(), "--client", reader.client()));
+        boolean safe = noteWhatIsWritten();
         if (unwritten > 0) {
-            Output.note("The output has closed. The cluster keeps %s that could not be written. To get them: %s"
-                    .formatted(Output.count(unwritten, "item"), collect));
+            Output.note("%sThe cluster keeps %s that could not be written. To get them: %s"
+                    .formatted(
+                            outputClosed ? "The output has closed. " : "",
+                            Output.count(unwritten, "item"),
+                            command(unwritten)));
         }
-        return switch (setback) {
+        int exitCode = switch (setback) {
             case Events.Unknown unknown ->
                 options.reportUnknown(
                         "take",
                         reader,
                         unknown,
-                        count == 1 ? options.repeat(reader, unknown.seq(), "take", reader.port()) : collect);
+                        count == 1 && options.client == null
+                                ? options.repeat(reader, unknown.seq(), "take", reader.port())
+                                : command(count == ENDLESS ? ENDLESS : wanted));
             case Events.Rejected rejected -> throw rejected.error();
             case Events.Refused refused
             when count != ENDLESS && unwritten == 0 && wanted > 0 -> options.reportRefused("take", reader, refused);
             case null, default -> unwritten > 0 || (count != ENDLESS && wanted > 0) ? Failure.REFUSED : 0;
         };
+        return safe ? exitCode : Failure.UNKNOWN;
+    }
+
+    /** Returns false if the name's next run may write some lines again. */
+    private boolean noteWhatIsWritten() {
+        Throwable failure = events.closeFailure();
+        // Closing a throwaway name reports nothing, and only the printed command goes on with it.
+        boolean saved = failure == null && (options.client != null || !(setback instanceof Events.Unknown));
+        try {
+            if (writtenItems != null) {
+                writtenItems.conclude(saved);
+            }
+            if (failure != null) {
+                Output.note(
+                        failure.getMessage() + "\n  The next run on this machine skips the lines that were written.");
+            }
+            return true;
+        } catch (IOException e) {
+            Output.note("Cannot note which lines were written" + (saved ? ": " : ", so they may come again: ") + e);
+            return saved;
+        }
+    }
+
+    /** The command that goes on where this one stopped, for that many items. */
+    private String command(long items) {
+        boolean collects = keptOnly || options.client == null;
+        List<String> words =
+                new ArrayList<>(List.of(collects ? "collect" : "take", reader.port(), "--client", reader.client()));
+        if (collects) {
+            words.addAll(
+                    options.client == null ? List.of("--erase") : writtenItems == null ? List.of("--keep") : List.of());
+            return options.cluster.commandLine(words);
+        }
+        if (options.seq != null) {
+            words.addAll(List.of("--seq", Long.toString(options.seq + written)));
+        }
+        if (items != 1) {
+            words.addAll(items == ENDLESS ? List.of("--follow") : List.of("--count", Long.toString(items)));
+        }
+        return options.cluster.commandLine(words);
     }
 }

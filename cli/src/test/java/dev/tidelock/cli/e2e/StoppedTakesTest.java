@@ -1,0 +1,120 @@
+package dev.tidelock.cli.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidelock.client.Tidelock;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** However a take is stopped, it and the runs after it write each item once. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StoppedTakesTest {
+    /** Several pipes full. */
+    private static final List<String> ITEMS = IntStream.range(0, 300)
+            .mapToObj(number -> "[" + number + ",\"" + "x".repeat(1_000) + "\"]")
+            .toList();
+
+    @AutoClose
+    private final TestCluster cluster = TestCluster.start(1);
+
+    private final Cli cli = cluster.cli()
+            .with("XDG_STATE_HOME", cluster.directory().resolve("state").toString());
+
+    StoppedTakesTest() throws IOException, InterruptedException {}
+
+    @Test
+    void aSignalWhileItsReaderIsBehind() throws IOException, InterruptedException {
+        Process take = takeIntoAFullPipe("signal");
+        take.toHandle().destroy();
+        // Time for the signal to act before the pipe has room. The outcome must be the same if it has not.
+        Thread.sleep(500);
+
+        assertTheRestFollows("signal", take.inputReader(UTF_8).lines().toList());
+    }
+
+    @Test
+    void theEndOfItsSessionBeforeDoneIsSaved() throws IOException, InterruptedException {
+        Process take = takeIntoAFullPipe("ended");
+        try (Tidelock other = cluster.connect()) {
+            other.reader("ended/out", "billing");
+        }
+        List<String> written = take.inputReader(UTF_8).lines().toList();
+
+        assertThat(take.waitFor()).isNotZero();
+        assertTheRestFollows("ended", written);
+    }
+
+    @Test
+    void aClosedPipePrintsTheCommandThatGetsEveryKeptItem() throws IOException {
+        Process take = takeIntoAFullPipe("closed");
+        take.getInputStream().close();
+        String complaint = new String(take.getErrorStream().readAllBytes(), UTF_8);
+        String advice = complaint
+                .lines()
+                .filter(line -> line.contains("To get them"))
+                .findFirst()
+                .orElseThrow();
+        List<String> kept =
+                cli.ok("collect", "closed/out", "--client", "billing", "--keep").lines();
+
+        Object[] words = advice.substring(advice.indexOf("take closed/out")).split(" ", -1);
+        assertThat(cli.ok(words).lines()).isNotEmpty().isEqualTo(kept);
+    }
+
+    @Test
+    void numberedTakesReleaseNothingAndCanBeRepeated() {
+        fill("numbered");
+        cli.ok("take", "numbered/out", "--client", "billing", "--seq", 1);
+        Object[] take = {"take", "numbered/out", "--client", "billing", "--seq", 2, "--count", 2};
+
+        assertThat(cli.ok(take).lines())
+                .isEqualTo(ITEMS.subList(1, 3))
+                .isEqualTo(cli.ok(take).lines());
+        assertThat(cli.ok("collect", "numbered/out", "--client", "billing").lines())
+                .isEqualTo(ITEMS.subList(0, 3));
+        cli.run("take", "numbered/out", "--client", "billing", "--seq", 4, "--follow")
+                .exits(2);
+    }
+
+    @Test
+    void theRepeatOfAnUnknownTakeGoesOnUnderItsName() {
+        cli.ok("deploy", "examples/queue.treo", "--name", "unknown");
+        try (var take = cli.start("take", "unknown/out", "--client", "billing").awaitErr("empty")) {
+            cli.ok("undeploy", "unknown", "--force");
+
+            assertThat(take.finish().exits(3).err())
+                    .contains("take unknown/out --client billing")
+                    .doesNotContain("--seq");
+        }
+    }
+
+    private void fill(String name) {
+        cli.ok("deploy", "examples/queue.treo", "--name", name);
+        cli.pipe(String.join("\n", ITEMS), "put", name + "/in").exits(0);
+    }
+
+    private Process takeIntoAFullPipe(String name) {
+        fill(name);
+        Process take = cli.launch("take", name + "/out", "--follow", "--client", "billing");
+        await().atMost(Cli.PATIENCE).until(() -> take.getInputStream().available() > 4_000);
+        return take;
+    }
+
+    private void assertTheRestFollows(String name, List<String> written) {
+        List<String> all = new ArrayList<>(written);
+        int left = ITEMS.size() - written.size();
+        if (left > 0) {
+            all.addAll(cli.ok("take", name + "/out", "--client", "billing", "--count", left)
+                    .lines());
+        }
+        assertThat(all).isEqualTo(ITEMS);
+        cli.run("take", name + "/out", "--client", "billing", "--timeout", "0").exits(1);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tidelock.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.client.TidelockException.Code;
+import dev.tidelock.client.fake.FakeCluster;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Callers that give up, throw or wait, in the ways that only Java has. */
+class CallersTest extends ClientFixture {
+    private final PortReader reader = connection.reader("queue/out", "customs");
+    private final PortWriter writer = connection.writer("queue/in", "crane");
+    private final BlockingQueue<Outcome> heard = new LinkedBlockingQueue<>();
+
+    @Test
+    void anInterruptedTakeLeavesItsItemToTheNext() {
+        Thread.currentThread().interrupt();
+        assertFails(Code.CLOSED, reader::take);
+        assertThat(Thread.interrupted()).isTrue();
+
+        assertAllComplete(putAll(writer, items(1, 3)));
+
+        assertThat(itemsOf(reader.take(), reader.take())).isEqualTo(items(1, 3));
+    }
+
+    @Test
+    void takesThatTimedOutOrWereCancelledLeaveTheirItemsToCallbacks() throws InterruptedException {
+        CompletableFuture<Outcome> timed = reader.takeAsync();
+        CompletableFuture<Outcome> cancelled = reader.takeAsync();
+        assertThatThrownBy(timed.orTimeout(1, TimeUnit.MILLISECONDS)::join).hasCauseInstanceOf(TimeoutException.class);
+        assertThat(cancelled.cancel(true)).isTrue();
+        assertAllComplete(putAll(writer, items(1, 4)));
+
+        assertThat(reader.take(1, null, callback(heard::add))).isEqualTo(1);
+        reader.subscribe(callback(heard::add));
+
+        assertThat(itemsOf(heard.take(), heard.take(), heard.take())).isEqualTo(items(1, 4));
+    }
+
+    @Test
+    void aFutureThatIsCancelledBehindASlowHandlerGivesItsItemBack() throws InterruptedException {
+        CompletableFuture<Void> go = new CompletableFuture<>();
+        CompletableFuture<Void> slow = reader.takeAsync().thenRun(go::join);
+        CompletableFuture<Outcome> behind = reader.takeAsync();
+        reader.take(1, null, callback(heard::add));
+        assertAllComplete(putAll(writer, items(1, 4)));
+        assertThat(itemsOf(heard.take())).containsExactly(item(3));
+
+        assertThat(behind.cancel(true)).isTrue();
+
+        assertThat(itemsOf(reader.take())).containsExactly(item(2));
+        go.complete(null);
+        slow.join();
+    }
+
+    @Test
+    void aCallbackThatThrowsAnErrorHearsEachItemOnce() throws InterruptedException {
+        assertAllComplete(putAll(writer, items(1, 4)));
+
+        reader.take(3, null, callback(outcome -> {
+            heard.add(outcome);
+            if (outcome.seq() == 2) {
+                throw new NoClassDefFoundError("thrown by the test");
+            }
+        }));
+
+        assertThat(itemsOf(heard.take(), heard.take(), heard.take())).isEqualTo(items(1, 4));
+    }
+
+    @Test
+    void aHandlerMayWaitForItsOwnSession() {
+        CompletableFuture<Long> handled = reader.takeAsync().thenApply(taken -> {
+            reader.acknowledge(taken.seq());
+            reader.saveDone().join();
+            long next = reader.takeAsync().thenApply(Outcome::seq).join();
+            reader.closeAsync().join();
+            return next;
+        });
+
+        assertAllComplete(putAll(writer, items(1, 3)));
+
+        assertThat(handled).succeedsWithin(30, TimeUnit.SECONDS).isEqualTo(2L);
+    }
+
+    @Test
+    void aWriterSaysWhenAnUnknownPutHoldsItUp() {
+        cluster.elect(FakeCluster.NO_LEADER);
+        assertThat(writer.put(item(0), BRIEFLY)).isInstanceOf(Outcome.Unknown.class);
+        cluster.elect(0);
+        for (int i = 1; i < Putters.KEPT_OUTCOMES; i++) {
+            writer.put(item(i), null, callback(outcome -> {}));
+        }
+
+        assertFails(Code.TOO_MANY, () -> writer.put(item(1)));
+
+        writer.repeat(1, null);
+        assertThat(writer.put(item(1))).isInstanceOf(Outcome.Completed.class);
+    }
+
+    private static List<Payload> itemsOf(Outcome... outcomes) {
+        return List.of(outcomes).stream()
+                .map(outcome -> ((Outcome.Completed) outcome).item())
+                .toList();
+    }
+
+    private static Callback callback(Consumer<Outcome> hear) {
+        return new Callback() {
+            @Override
+            public void onOutcome(Outcome outcome) {
+                hear.accept(outcome);
+            }
+
+            @Override
+            public void onError(long seq, TidelockException error) {}
+        };
+    }
+}

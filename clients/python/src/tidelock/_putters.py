@@ -1,0 +1,118 @@
+"""Admits a writer's puts, and tells their callers how they ended. Guarded by the session's lock.
+
+A put's outcome is held, so that `done` stays below it, until a caller has heard its last word.
+"""
+
+import sys
+from collections import OrderedDict, deque
+
+from tidelock._errors import Code, TidelockError
+from tidelock._options import MAX_WINDOW
+from tidelock._values import Payload, Unknown
+from tidelock._window import CANCELLED, NEVER, Call, News, Operation, Promise, Window, Word
+
+# How far the cluster lets a seq run ahead of done.
+_KEPT_OUTCOMES = 2 * MAX_WINDOW
+
+
+class Putters:
+    def __init__(self, port: str, window: Window, news: News, holds: bool) -> None:
+        self._port = port
+        self._window = window
+        self._news = news
+        self._holds = holds
+        # Puts that wait for room, each with the promise of its admission.
+        self.backlog: deque[tuple[Payload, Call, Promise]] = deque()
+        self._held: OrderedDict[int, Call] = OrderedDict()
+        # Puts that ended as unknown or whose callers stopped waiting, and those of them that are being repeated.
+        self._set_aside: OrderedDict[int, Call] = OrderedDict()
+        self._repeats: dict[int, Call] = {}
+
+    def heard_through(self) -> int:
+        return next(iter(self._held), sys.maxsize) - 1
+
+    def add(self, value: Payload, call: Call) -> None:
+        """The window must have room. The cluster would never accept a put too far above a held outcome."""
+        while self._window.next - self.heard_through() > _KEPT_OUTCOMES:
+            seq, oldest = next(iter(self._held.items()))
+            if oldest.told_unknown and not oldest.abandoned:
+                advice = f"put {seq} on {self._port} ended as unknown; repeat it first"
+                raise TidelockError(Code.TOO_MANY, f"not sent: {advice}")
+            del self._held[seq]
+        call.seq = self._window.next
+        if self._holds:
+            self._held[call.seq] = call
+        self._window.add(Operation(value, call))
+
+    def admit(self) -> None:
+        while self.backlog and self._window.room() > 0:
+            value, call, admission = self.backlog.popleft()
+            try:
+                if not admission.done():
+                    self.add(value, call)
+                    self._news.append((admission, None, None))
+            except TidelockError as error:
+                self._news.append((admission, error, None))
+
+    def repeat(self, seq: int, repeat: Call) -> None:
+        put = self._set_aside.get(seq)
+        if put is None:
+            raise ValueError(f"put {seq} on {self._port} did not end as unknown")
+        if seq in self._repeats and not self._repeats[seq].promise.done():
+            raise ValueError(f"put {seq} on {self._port} is being repeated already")
+        if put.word is None:
+            self._repeats[seq] = repeat
+        else:
+            self._news.append((repeat.promise, put.word, put))
+
+    def heard(self, put: Call) -> None:
+        if self._held.get(put.seq) is put:
+            del self._held[put.seq]
+
+    def abandon(self, put: Call) -> None:
+        """Its caller has stopped waiting. It is dropped if it has no seq yet, and may otherwise be repeated."""
+        put.abandoned = True
+        if put.seq == 0:
+            self.backlog = deque(entry for entry in self.backlog if entry[1] is not put)
+        else:
+            self._keep_for_repeat(put)
+
+    def abandon_repeat(self, seq: int, repeat: Call) -> None:
+        if self._repeats.get(seq) is repeat:
+            del self._repeats[seq]
+
+    def cancel(self) -> None:
+        while self.backlog:
+            _, call, admission = self.backlog.popleft()
+            self._news += [(call.promise, CANCELLED, None), (admission, None, None)]
+
+    def expire(self, now: float, no_room: TidelockError) -> bool:
+        """Ends the waits that have no operation of their own. Returns whether a timeout is left."""
+        self.refuse_backlog(now, no_room)
+        for seq in [seq for seq, repeat in self._repeats.items() if now >= repeat.deadline]:
+            unknown = Unknown(seq, "the cluster has still not settled it")
+            self._news.append((self._repeats.pop(seq).promise, unknown, None))
+        return bool(self.backlog) or any(repeat.deadline != NEVER for repeat in self._repeats.values())
+
+    def refuse_backlog(self, due_by: float, error: TidelockError) -> None:
+        self._news += [(admission, error, None) for _, call, admission in self.backlog if call.deadline <= due_by]
+        self.backlog = deque(entry for entry in self.backlog if entry[1].deadline > due_by)
+
+    def on_unknown(self, put: Call, unknown: Unknown) -> None:
+        if not (put.abandoned or put.promise.done()):
+            put.told_unknown = True
+            self._news.append((put.promise, unknown, None))
+        self._keep_for_repeat(put)
+
+    def on_last_word(self, seq: int, put: Call | None, word: Word) -> None:
+        assert put is not None
+        put.word = word
+        if seq in self._repeats:
+            self._news.append((self._repeats.pop(seq).promise, word, put))
+        elif not (put.told_unknown or put.abandoned):
+            self._news.append((put.promise, word, put))
+
+    def _keep_for_repeat(self, put: Call) -> None:
+        self._set_aside[put.seq] = put
+        if len(self._set_aside) > 2 * _KEPT_OUTCOMES:
+            self._set_aside.popitem(last=False)

@@ -1,0 +1,112 @@
+"""Matches a reader's callers with its takes. Guarded by the session's lock.
+
+An item goes to the caller that has waited longest, whoever started its take. So a take outlives a caller that stops
+waiting, and the next caller starts none. Any other word goes only to the caller that started the take.
+"""
+
+from collections import OrderedDict
+
+from tidelock._errors import TidelockError
+from tidelock._values import Completed, Refused, Unknown
+from tidelock._window import CANCELLED, NEVER, Call, News, Operation, Window, Word
+
+
+class Takers:
+    def __init__(self, window: Window, news: News) -> None:
+        # What came while nobody waited, in order of seq.
+        self.unclaimed: OrderedDict[int, Completed | TidelockError] = OrderedDict()
+        # A take below this is an earlier session's, whose refusal says nothing to this one's callers.
+        self.own_from = 0
+        self._window = window
+        self._news = news
+        self._waiting: OrderedDict[Call, None] = OrderedDict()
+        # Those of the waiting that have no take of their own.
+        self._relying: OrderedDict[Call, None] = OrderedDict()
+        # How many takes have had no last word.
+        self._takes = 0
+
+    def spare(self) -> int:
+        """How many callers can be served without a new take."""
+        return max(0, len(self.unclaimed) + self._takes - len(self._waiting))
+
+    def add(self, call: Call) -> None:
+        if self.unclaimed:
+            self._tell(call, self.unclaimed.popitem(last=False)[1])
+        else:
+            self._waiting[call] = self._relying[call] = None
+            self.start_takes()
+
+    def start(self, call: Call | None) -> None:
+        """The window must have room."""
+        self._takes += 1
+        self._window.add(Operation(None, call))
+
+    def start_takes(self) -> None:
+        """Call whenever a take has ended, or the window may have gained room."""
+        while self._takes < len(self._waiting):
+            call = next(iter(self._relying))
+            if call.cancelled:
+                self._tell(call, CANCELLED)
+            elif self._window.room() > 0:
+                del self._relying[call]
+                self.start(call)
+            else:
+                return
+
+    def abandon(self, call: Call) -> None:
+        """The caller will hear nothing, so an item that it was given goes to the next."""
+        item, call.word = call.word, None
+        self._remove(call)
+        if isinstance(item, Completed):
+            self._hand_over(item.seq, item)
+            self.unclaimed = OrderedDict(sorted(self.unclaimed.items()))
+
+    def cancel(self) -> None:
+        for call in self._waiting:
+            call.cancelled = True
+        for call in list(self._relying):
+            self._tell(call, CANCELLED)
+
+    def expire(self, now: float, no_room: TidelockError) -> bool:
+        """Ends the waits that no take of their own will end. Returns whether a timeout is left."""
+        for call in [call for call in self._relying if now >= call.deadline]:
+            if self._takes < len(self._waiting):
+                self._tell(call, no_room)
+            else:
+                seq = next(seq for seq, take in self._window.operations.items() if not take.reported)
+                self._tell(call, Unknown(seq, "an earlier take is still waiting"))
+        return any(call.deadline != NEVER for call in self._relying)
+
+    def fail_all(self, error: TidelockError) -> None:
+        """Call after every take has had its last word."""
+        for call in list(self._waiting):
+            self._tell(call, error)
+
+    def on_unknown(self, starter: Call, unknown: Unknown) -> None:
+        if starter in self._waiting:
+            self._tell(starter, unknown)
+
+    def on_last_word(self, seq: int, starter: Call | None, word: Word) -> None:
+        self._takes -= 1
+        if isinstance(word, Completed) or (starter is None and isinstance(word, TidelockError)):
+            self._hand_over(seq, word)
+        elif starter is not None and starter in self._waiting:
+            if not (isinstance(word, Refused) and seq < self.own_from):
+                self._tell(starter, word)
+        if starter is not None and starter in self._waiting:
+            self._relying[starter] = None
+
+    def _hand_over(self, seq: int, word: Completed | TidelockError) -> None:
+        if self._waiting:
+            self._tell(next(iter(self._waiting)), word)
+        else:
+            self.unclaimed[seq] = word
+
+    def _tell(self, call: Call, word: Word) -> None:
+        self._remove(call)
+        call.word = word
+        self._news.append((call.promise, word, None))
+
+    def _remove(self, call: Call) -> None:
+        self._waiting.pop(call, None)
+        self._relying.pop(call, None)

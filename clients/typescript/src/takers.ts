@@ -1,0 +1,129 @@
+import type { Listener } from "./answers.js";
+import { TidelockError } from "./errors.js";
+import { Queue } from "./queue.js";
+import type { Taken, Unknown } from "./values.js";
+import { CANCELLED, type Call, Operation, type Window, type Word } from "./window.js";
+
+/**
+ * Matches a reader's callers with its takes.
+ *
+ * An item goes to the caller that has waited longest, whoever started its take. So a take outlives a caller that stops
+ * waiting, and the next caller starts none. Any other word goes only to the caller that started the take.
+ */
+export class Takers implements Listener {
+  /** A take below this is an earlier session's, whose refusal says nothing to this one's callers. */
+  ownFrom = 0;
+  readonly #window: Window;
+  /** What came while nobody waited, in order of seq. */
+  readonly #unclaimed = new Queue<Taken | TidelockError>();
+  readonly #waiting = new Set<Call>();
+  /** Those of the waiting that have no take of their own. */
+  readonly #relying = new Set<Call>();
+  /** How many takes have had no last word. */
+  #takes = 0;
+
+  constructor(window: Window) {
+    this.#window = window;
+  }
+
+  /** How many callers can be served without a new take, less those that wait for room. */
+  spare(): number {
+    return this.#unclaimed.length + this.#takes - this.#waiting.size;
+  }
+
+  claim(): Taken | TidelockError | undefined {
+    return this.#unclaimed.shift();
+  }
+
+  isUnclaimed(seq: number): boolean {
+    const oldest = this.#unclaimed.peek();
+    return oldest !== undefined && !(oldest instanceof TidelockError) && seq >= oldest.seq;
+  }
+
+  add(call: Call): void {
+    const word = this.claim();
+    if (word === undefined) {
+      this.#waiting.add(call);
+      this.#relying.add(call);
+      this.startTakes();
+    } else {
+      call.caller(word);
+    }
+  }
+
+  /** The window must have room. */
+  start(call: Call | undefined): void {
+    this.#takes++;
+    this.#window.add(new Operation(undefined, call));
+  }
+
+  /** Call whenever a take has ended, or the window may have gained room. */
+  startTakes(): void {
+    for (const call of this.#relying) {
+      if (this.spare() >= 0) return;
+      if (call.cancelled) {
+        this.#tell(call, CANCELLED);
+      } else if (this.#window.room() > 0) {
+        this.#relying.delete(call);
+        this.start(call);
+      } else {
+        return;
+      }
+    }
+  }
+
+  cancel(): void {
+    for (const call of this.#waiting) call.cancelled = true;
+    for (const call of this.#relying) this.#tell(call, CANCELLED);
+  }
+
+  /** Ends the waits that no take of their own will end. Returns whether a timeout is left. */
+  expire(nowMs: number, noRoom: () => TidelockError): boolean {
+    let timed = false;
+    for (const call of this.#relying) {
+      if (nowMs < call.deadlineMs) {
+        timed ||= call.deadlineMs !== Infinity;
+      } else {
+        const take = this.spare() < 0 ? undefined : this.#window.firstUnreported();
+        const reason = "an earlier take is still waiting";
+        this.#tell(call, take === undefined ? noRoom() : { outcome: "unknown", seq: take.seq, reason });
+      }
+    }
+    return timed;
+  }
+
+  /** Call after every take has had its last word. */
+  failAll(error: TidelockError): void {
+    for (const call of this.#waiting) this.#tell(call, error);
+  }
+
+  onUnknown(starter: Call, unknown: Unknown): void {
+    if (this.#waiting.has(starter)) this.#tell(starter, unknown);
+  }
+
+  onLastWord(seq: number, starter: Call | undefined, word: Word): void {
+    this.#takes--;
+    const failed = word instanceof TidelockError;
+    if (failed ? starter === undefined : word.outcome === "completed") {
+      this.#handOver(word as Taken | TidelockError);
+    } else if (starter !== undefined && this.#waiting.has(starter) && (failed || seq >= this.ownFrom)) {
+      this.#tell(starter, word);
+    }
+    if (starter !== undefined && this.#waiting.has(starter)) this.#relying.add(starter);
+  }
+
+  #handOver(word: Taken | TidelockError): void {
+    const [longest] = this.#waiting;
+    if (longest === undefined) {
+      this.#unclaimed.push(word);
+    } else {
+      this.#tell(longest, word);
+    }
+  }
+
+  #tell(call: Call, word: Word): void {
+    this.#waiting.delete(call);
+    this.#relying.delete(call);
+    call.caller(word);
+  }
+}
