@@ -1,22 +1,50 @@
 package dev.tidelock.automaton;
 
-/** Counts the work of one call, and consults its patience now and then. A unit is a wire coloured, or a value handled. */
+/**
+ * Counts the work of one call, and consults its patience now and then. A unit is a wire coloured, or a value handled.
+ *
+ * <p>A question may pause the call, which then keeps what it has parsed and computed. So between {@link #enter} and
+ * {@link #leave}, small work asks nothing, and large work first waits for {@linkplain Patience#takeRoom room}.
+ */
 final class Effort {
     private static final int UNITS_BETWEEN_QUESTIONS = 1024;
+    private static final int UNITS_WITHOUT_ROOM = 16_384;
     private static final long NANOS_PER_UNIT = 30;
     private static final int BYTES_READ_PER_UNIT = 4;
 
     private Patience patience = Patience.ENDLESS;
     private long units;
+    private int entered;
+    private boolean hasRoom;
 
     void begin(Patience callers) {
         patience = callers;
         units = 0;
     }
 
+    /** Begins work on parsed items. Calls may nest, and each needs its {@link #leave}. */
+    void enter() {
+        spend(0);
+        entered++;
+    }
+
+    void leave() {
+        if (--entered == 0 && hasRoom) {
+            hasRoom = false;
+            patience.returnRoom();
+        }
+    }
+
     /** To be called before the work, where that cannot be stopped half-way. */
     void spend(long moreUnits) {
         units += moreUnits;
+        if (entered > 0 && !hasRoom) {
+            if (units < UNITS_WITHOUT_ROOM) {
+                return;
+            }
+            patience.takeRoom();
+            hasRoom = true;
+        }
         if (units >= UNITS_BETWEEN_QUESTIONS) {
             long aheadNanos = units * NANOS_PER_UNIT;
             units = 0;

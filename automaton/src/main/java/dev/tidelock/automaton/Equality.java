@@ -18,7 +18,7 @@ record Equality(Path left, Path right) {
         @Nullable
         Object in(Value item, Effort effort) throws IOException {
             effort.read(item.size());
-            Object content = fields.isEmpty() ? Items.tree(item) : Items.field(item, fields.getFirst());
+            Object content = fields.isEmpty() ? Items.tree(item).root() : Items.field(item, fields.getFirst());
             for (int depth = 1; depth < fields.size(); depth++) {
                 content = content instanceof Map<?, ?> map ? map.get(fields.get(depth)) : null;
             }
@@ -43,6 +43,7 @@ record Equality(Path left, Path right) {
 
     /** It judges only two texts or two whole numbers, and leaves the other cases to the library. */
     boolean isFalse(Value leftItem, Value rightItem, Effort effort) {
+        effort.enter();
         try {
             Object one = left.in(leftItem, effort);
             Object other = right.in(rightItem, effort);
@@ -52,6 +53,8 @@ record Equality(Path left, Path right) {
         } catch (IOException e) {
             // The library will name the cause.
             return false;
+        } finally {
+            effort.leave();
         }
     }
 

@@ -28,7 +28,7 @@ final class Explainer implements View {
         Decision.Preferences preferences =
                 new Decision.Preferences(new Ages(circuit, ends), null, new int[circuit.atoms]);
         search = new Search(circuit, this, preferences, true, effort);
-        judge = new Judge(circuit, ends, preferences, effort);
+        judge = new Judge(circuit, new Supposition(ends), preferences, effort);
     }
 
     @Override
@@ -49,8 +49,17 @@ final class Explainer implements View {
         return actual.usable(end) ? actual.cell(end) : UNKNOWN_CONTENT;
     }
 
+    /** A question changes nothing, so a mistake in answering it harms only the answer. */
     List<Obstacle> explain(int end, Patience patience) {
         effort.begin(patience);
+        try {
+            return obstacles(end);
+        } catch (RuntimeException | StackOverflowError e) {
+            return List.of(structure("the cause could not be found, which is a bug; please report it: " + e));
+        }
+    }
+
+    private List<Obstacle> obstacles(int end) {
         if (circuit.firstWire[end] == circuit.firstWire[end + 1]) {
             return List.of();
         }
@@ -59,7 +68,7 @@ final class Explainer implements View {
         List<Integer> missing = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS; round++) {
             if (searchThrough(end)) {
-                List<Obstacle> objections = missing.isEmpty() ? objections() : List.of();
+                List<Obstacle> objections = missing.isEmpty() ? objectionsToAll(end) : List.of();
                 missing.addAll(behindFilters(end));
                 if (missing.size() <= MAX_ROUNDS) {
                     missing.removeIf(terminal -> !couldShareStep(end, terminal));
@@ -146,16 +155,31 @@ final class Explainer implements View {
         return search.solve();
     }
 
-    /** A candidate exists, so only a rival can be in the way. */
-    private List<Obstacle> objections() {
+    /** Candidates exist, so only rivals and failures can be in the way. The search is left at a candidate. */
+    private List<Obstacle> objectionsToAll(int end) {
+        List<Obstacle> objections = new ArrayList<>();
+        int tried = 0;
+        do {
+            Colouring candidate = search.colouring;
+            if (candidate.failure != null) {
+                objections.add(structure(candidate.failure.cause() + ", so the item is to be set aside"));
+                search.reject();
+                continue;
+            }
+            int objector = judge.objection(candidate, Judge.Leniency.REASONS);
+            if (objector == Circuit.NONE) {
+                return List.of();
+            }
+            objections.addAll(objections(objector));
+            search.reject(candidate.atomCause[objector]);
+        } while (++tried < MAX_ROUNDS && search.solve());
+        searchThrough(end);
+        return objections;
+    }
+
+    /** Why the rival that the judge has just found rules the candidate out. */
+    private List<Obstacle> objections(int objection) {
         Colouring candidate = search.colouring;
-        if (candidate.failure != null) {
-            return List.of(structure(candidate.failure.cause() + ", so the item is to be set aside"));
-        }
-        int objection = judge.objection(candidate, Judge.Leniency.NONE);
-        if (objection == Circuit.NONE) {
-            return List.of();
-        }
         List<Obstacle> doubts = new ArrayList<>();
         for (int terminal = 0; terminal < circuit.terminals; terminal++) {
             boolean inRival = judge.rivals.colouring.mode[terminal] != Colouring.IDLE
@@ -203,5 +227,44 @@ final class Explainer implements View {
 
     private static Obstacle structure(String detail) {
         return new Obstacle(Obstacle.Kind.STRUCTURE, -1, -1, detail);
+    }
+
+    /** The ends with the suppositions come true. A candidate must be judged in the world in which it was found. */
+    private final class Supposition implements Ends {
+        private final Ends ends;
+
+        Supposition(Ends ends) {
+            this.ends = ends;
+        }
+
+        @Override
+        public boolean ready(int end) {
+            return usable(end);
+        }
+
+        @Override
+        public boolean drops(int end) {
+            return ends.drops(end);
+        }
+
+        @Override
+        public boolean certain(int end) {
+            return ends.certain(end);
+        }
+
+        @Override
+        public long since(int end) {
+            return ends.since(end);
+        }
+
+        @Override
+        public @Nullable Value item(int end, int choice) {
+            return Explainer.this.item(end, choice);
+        }
+
+        @Override
+        public @Nullable Value cell(int end) {
+            return Explainer.this.cell(end);
+        }
     }
 }

@@ -3,6 +3,7 @@ package dev.tidelock.automaton;
 import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Value;
@@ -13,12 +14,28 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled CEL expression over items. Any thread may use it. */
 final class Expression {
+    static final String TOO_MUCH_TO_READ = "the items that it reads are too large together";
+
+    /** Any two items fit, since a value takes two bytes at least. */
+    private static final int MAX_VALUES_READ = 1 << 21;
+
+    /** The library takes over a kilobyte of stack for each level of a value. */
+    private static final int SHALLOW_LEVELS = 64;
+
+    /** What is done with a result, on the stack that suits its depth. */
+    private interface Finish<T> {
+        T apply(Object result) throws IOException;
+    }
+
     private final String text;
     private final List<String> variables;
     private final CelRuntime.Program program;
     private final CelExpr syntax;
     private final Meter.Tariff tariff;
     private final Comparisons.@Nullable Test shortCut;
+
+    /** Whether it needs a {@link LargeStack} whatever its items are. */
+    private final boolean deep;
 
     Expression(String text, List<String> variables, CelAbstractSyntaxTree tree, CelRuntime.Program program) {
         this.text = text;
@@ -27,6 +44,24 @@ final class Expression {
         syntax = tree.getExpr();
         tariff = Meter.tariff(syntax);
         shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(syntax) : null;
+        deep = CelNavigableExpr.fromExpr(syntax)
+                        .allNodes()
+                        .mapToInt(node -> levels(node.expr()))
+                        .sum()
+                > SHALLOW_LEVELS;
+    }
+
+    /** What a part may add to the nesting of values. A pattern that is compiled anew may be nested to any depth. */
+    private static int levels(CelExpr part) {
+        return switch (part.getKind()) {
+            case LIST, MAP -> 1;
+            case CALL ->
+                part.call().function().equals("matches")
+                                && part.call().args().getLast().getKind() != CelExpr.ExprKind.Kind.CONSTANT
+                        ? SHALLOW_LEVELS + 1
+                        : 0;
+            default -> 0;
+        };
     }
 
     String text() {
@@ -43,46 +78,75 @@ final class Expression {
     }
 
     boolean holds(Effort effort, Value item) throws ExpressionException {
-        effort.read(item.size());
+        effort.enter();
         try {
-            Boolean truth = shortCut == null ? null : shortCut.apply(item);
-            if (truth != null) {
+            effort.read(item.size());
+            Boolean plain = shortCut == null ? null : shortCut.apply(item);
+            if ((plain == null ? evaluate(effort, item) : plain) instanceof Boolean truth) {
                 return truth;
             }
+            throw new ExpressionException(text, "the result is neither true nor false");
         } catch (IOException e) {
             throw failure(e);
+        } finally {
+            effort.leave();
         }
-        if (evaluate(effort, item) instanceof Boolean truth) {
-            return truth;
-        }
-        throw new ExpressionException(text, "the result is neither true nor false");
     }
 
     Value apply(Effort effort, Value... arguments) throws ExpressionException {
+        effort.enter();
         try {
-            return Items.encode(evaluate(effort, arguments));
-        } catch (IOException e) {
-            throw failure(e);
+            return evaluate(effort, arguments, Items::encode);
+        } finally {
+            effort.leave();
         }
     }
 
     /** Asks the library, whatever the expression's shape. */
     Object evaluate(Effort effort, Value... arguments) throws ExpressionException {
+        return evaluate(effort, arguments, result -> result);
+    }
+
+    private <T> T evaluate(Effort effort, Value[] arguments, Finish<T> finish) throws ExpressionException {
+        Map<String, Object> bindings = Maps.newHashMapWithExpectedSize(arguments.length);
+        boolean shallow = !deep;
+        int values = 0;
+        for (int i = 0; i < arguments.length; i++) {
+            effort.read(arguments[i].size());
+            Items.Tree tree = tree(arguments[i]);
+            values += tree.values();
+            if (values > MAX_VALUES_READ) {
+                throw new ExpressionException(text, TOO_MUCH_TO_READ);
+            }
+            shallow &= tree.depth() <= SHALLOW_LEVELS;
+            bindings.put(variables.get(i), tree.root());
+        }
+        return shallow
+                ? run(effort, bindings, finish)
+                : LargeStack.call(ExpressionException.class, () -> run(effort, bindings, finish));
+    }
+
+    private Items.Tree tree(Value item) throws ExpressionException {
+        try {
+            return Items.tree(item);
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    private <T> T run(Effort effort, Map<String, Object> bindings, Finish<T> finish) throws ExpressionException {
         Meter meter = new Meter(tariff, effort);
         try {
-            Map<String, Object> bindings = Maps.newHashMapWithExpectedSize(arguments.length);
-            for (int i = 0; i < arguments.length; i++) {
-                effort.read(arguments[i].size());
-                bindings.put(variables.get(i), Items.tree(arguments[i]));
-            }
             Object result = meter.run(program, bindings);
             if (!meter.exceeded()) {
-                return result;
+                return finish.apply(result);
             }
         } catch (IOException | CelEvaluationException | RuntimeException e) {
             if (!meter.exceeded()) {
                 throw failure(e);
             }
+        } catch (StackOverflowError _) {
+            throw new ExpressionException(text, "it is nested too deeply");
         }
         throw new ExpressionException(text, Meter.EXCEEDED);
     }

@@ -75,7 +75,7 @@ public final class Expressions {
     static Expression compile(String expression, List<String> variables) {
         Source source = new Source(expression, List.copyOf(variables));
         try {
-            return COMPILED.get(source, () -> plan(source));
+            return COMPILED.get(source, () -> LargeStack.call(Exception.class, () -> plan(source)));
         } catch (ExecutionException | UncheckedExecutionException e) {
             throw new IllegalArgumentException(
                     e.getCause() instanceof CelValidationException invalid

@@ -8,17 +8,21 @@ import com.google.protobuf.ByteString;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +34,24 @@ final class Items {
     private static final int MAX_RESULT_BYTES = 1 << 20;
     private static final int MAX_KEPT_CHARACTERS = 64;
 
+    private static final int CHARACTERS_PER_VALUE = 32;
+    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
+
+    /**
+     * A parsed item.
+     *
+     * @param values a measure of its memory: its keys and values, and one more for each 32 characters
+     */
+    record Tree(Object root, int depth, int values) {}
+
     private record Field(String name, Object content) {}
 
     @SuppressWarnings("serial")
     private static final class Fields extends LinkedHashMap<String, Object> {
+        Fields() {
+            super(2);
+        }
+
         @Override
         public Set<Map.Entry<String, Object>> entrySet() {
             Meter.walk(size());
@@ -43,6 +61,10 @@ final class Items {
 
     @SuppressWarnings("serial")
     private static final class Elements extends ArrayList<Object> {
+        Elements() {
+            super(0);
+        }
+
         @Override
         public Object get(int index) {
             if (index == 0) {
@@ -54,16 +76,16 @@ final class Items {
 
     private Items() {}
 
-    static Object tree(Value item) throws IOException {
-        Object tree = item.decoded() instanceof WeakReference<?> kept ? kept.get() : null;
-        if (tree == null) {
-            try (JsonParser parser = parser(item)) {
-                parser.nextToken();
-                tree = read(parser);
-            }
-            item.keepDecoded(new WeakReference<>(tree));
+    static Tree tree(Value item) throws IOException {
+        if (item.decoded() instanceof WeakReference<?> kept && kept.get() instanceof Tree tree) {
+            return tree;
         }
-        return tree;
+        try (JsonParser parser = parser(item)) {
+            parser.nextToken();
+            Tree tree = read(parser);
+            item.keepDecoded(new WeakReference<>(tree));
+            return tree;
+        }
     }
 
     /** A field of an item that is an object; null if there is none. */
@@ -73,7 +95,7 @@ final class Items {
             return field.content();
         }
         if (decoded != null) {
-            return tree(item) instanceof Map<?, ?> map ? map.get(name) : null;
+            return tree(item).root() instanceof Map<?, ?> map ? map.get(name) : null;
         }
         Object content = scan(item, name);
         if (content instanceof Number
@@ -87,12 +109,19 @@ final class Items {
     }
 
     /** Whether two items are the same JSON value or the same bytes. */
-    static boolean same(Value left, Value right) {
+    static boolean same(Value left, Value right, Effort effort) {
+        effort.enter();
         try {
-            return left.equals(right) || (!left.opaque() && !right.opaque() && sameTrees(tree(left), tree(right)));
+            effort.read(left.size() + right.size());
+            return left.equals(right)
+                    || (!left.opaque()
+                            && !right.opaque()
+                            && sameTrees(tree(left).root(), tree(right).root()));
         } catch (IOException e) {
             // Text past the parser's limits equals only itself.
             return false;
+        } finally {
+            effort.leave();
         }
     }
 
@@ -108,7 +137,7 @@ final class Items {
         if (item.opaque()) {
             throw new IOException("the item is opaque bytes, not JSON");
         }
-        return Json.MAPPER.getFactory().createParser(item.bytes().toByteArray());
+        return PARSERS.of(item.bytes().toByteArray());
     }
 
     /** Reads to the end, because of a repeated name the last counts. */
@@ -121,7 +150,9 @@ final class Items {
             for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
                 parser.nextToken();
                 if (key.equals(name)) {
-                    content = read(parser);
+                    content = parser.currentToken().isScalarValue()
+                            ? outside(parser)
+                            : read(parser).root();
                 } else {
                     parser.skipChildren();
                 }
@@ -130,23 +161,46 @@ final class Items {
         return content;
     }
 
-    private static Object read(JsonParser parser) throws IOException {
+    /** Reads the value at which the parser stands. It does not recurse, since any thread may call it. */
+    private static Tree read(JsonParser parser) throws IOException {
+        Object root = outside(parser);
+        Deque<Object> open = new ArrayDeque<>(4);
+        int depth = 0;
+        int values = 0;
+        for (Object latest = root; ; ) {
+            values += values(latest);
+            if (parser.currentToken().isStructStart()) {
+                open.push(latest);
+                depth = Math.max(depth, open.size());
+            }
+            while (!open.isEmpty() && parser.nextToken().isStructEnd()) {
+                open.pop();
+            }
+            if (open.isEmpty()) {
+                return new Tree(root, depth, values);
+            }
+            if (open.peek() instanceof Fields fields) {
+                String key = parser.currentName();
+                values += values(key);
+                parser.nextToken();
+                latest = outside(parser);
+                fields.put(key, latest);
+            } else {
+                latest = outside(parser);
+                ((Elements) open.element()).add(latest);
+            }
+        }
+    }
+
+    private static int values(Object content) {
+        return content instanceof String text ? 1 + text.length() / CHARACTERS_PER_VALUE : 1;
+    }
+
+    /** The value at which the parser stands, without its contents. */
+    private static Object outside(JsonParser parser) throws IOException {
         return switch (parser.currentToken()) {
-            case START_OBJECT -> {
-                Map<String, Object> map = new Fields();
-                for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-                    parser.nextToken();
-                    map.put(key, read(parser));
-                }
-                yield map;
-            }
-            case START_ARRAY -> {
-                List<Object> list = new Elements();
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    list.add(read(parser));
-                }
-                yield list;
-            }
+            case START_OBJECT -> new Fields();
+            case START_ARRAY -> new Elements();
             case VALUE_NUMBER_INT -> {
                 if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
                     yield parser.getDoubleValue();
@@ -162,23 +216,39 @@ final class Items {
         };
     }
 
-    private static boolean sameTrees(@Nullable Object left, @Nullable Object right) {
+    private static boolean sameTrees(Object leftRoot, Object rightRoot) {
+        Deque<Object> pairs = new ArrayDeque<>(List.of(leftRoot, rightRoot));
+        while (!pairs.isEmpty()) {
+            if (!sameOutside(pairs.remove(), pairs.remove(), pairs)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Compares two values but for their contents, which it adds to {@code pairs}. */
+    private static boolean sameOutside(Object left, Object right, Deque<Object> pairs) {
         return switch (left) {
             case Long whole when right instanceof Double real -> sameNumbers(whole, real);
             case Double real when right instanceof Long whole -> sameNumbers(whole, real);
             case Double real when right instanceof Double other -> real.doubleValue() == other.doubleValue();
             case List<?> list
             when right instanceof List<?> other && list.size() == other.size() -> {
-                boolean same = true;
-                for (int i = 0; same && i < list.size(); i++) {
-                    same = sameTrees(list.get(i), other.get(i));
+                for (int i = 0; i < list.size(); i++) {
+                    pairs.add(list.get(i));
+                    pairs.add(other.get(i));
                 }
-                yield same;
+                yield true;
             }
             case Map<?, ?> map
-            when right instanceof Map<?, ?> other && map.size() == other.size() ->
-                map.entrySet().stream().allMatch(entry -> sameTrees(entry.getValue(), other.get(entry.getKey())));
-            case null -> false;
+            when right instanceof Map<?, ?> other && map.keySet().equals(other.keySet()) -> {
+                map.forEach((key, content) -> {
+                    pairs.add(content);
+                    pairs.add(Objects.requireNonNull(other.get(key)));
+                });
+                yield true;
+            }
+            case List<?> _, Map<?, ?> _ -> false;
             default -> left.equals(right);
         };
     }

@@ -8,6 +8,12 @@ public interface Patience {
     /** Whether the call must end. If not, it may go on for roughly {@code aheadNanos} before it asks again. */
     boolean runsOut(long aheadNanos);
 
+    /** The call is about to fill much memory with parsed items or computed values. It may have to wait for others. */
+    default void takeRoom() {}
+
+    /** Follows each {@link #takeRoom}, however the call ends. */
+    default void returnRoom() {}
+
     /** Ends a call whose patience has run out. It is an error because the CEL library absorbs exceptions. */
     final class RanOut extends Error {
         private static final long serialVersionUID = 1;

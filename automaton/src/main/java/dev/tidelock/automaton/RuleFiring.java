@@ -219,8 +219,7 @@ final class RuleFiring {
         }
         colouring.inspect(leftOrigin);
         colouring.inspect(origin);
-        flow.effort.read(left.size() + right.size());
-        return Items.same(left, right) ? Truth.YES : Truth.NO;
+        return Items.same(left, right, flow.effort) ? Truth.YES : Truth.NO;
     }
 
     private @Nullable Value evaluate(Term term) {

@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.automaton.Patience;
 import java.util.function.BooleanSupplier;
 
 /** What an engine borrows from its host, having no clock, thread or failure detector of its own. */
@@ -13,7 +14,7 @@ public interface Host {
 
         @Override
         public void runAside(long deployment, Job job) {
-            job.run(() -> false);
+            job.run(Patience.ENDLESS);
             job.finish();
         }
 
@@ -26,7 +27,12 @@ public interface Host {
     /** Work that is too long for a turn. */
     interface Job {
         /** Any thread. It asks often whether it must stop, and the question may block to let other jobs run. */
-        void run(BooleanSupplier mustStop);
+        void run(Patience patience);
+
+        /** For a host that runs one job at a time. */
+        default void run(BooleanSupplier mustStop) {
+            run(_ -> mustStop.getAsBoolean());
+        }
 
         /** An input to the engine, once {@link #run} has returned. */
         void finish();

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.Host;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
@@ -10,16 +11,26 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Runs one engine's long jobs beside the loop. All engines' jobs share half of the cores, and a deployment gets one at most. */
+/**
+ * Runs one engine's long jobs beside the loop. All engines' jobs share half of the cores, and the rooms for large
+ * evaluations that the heap affords. A deployment gets one of each at most.
+ */
 final class Jobs {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** The largest evaluation takes about an eighth of this. */
+    private static final long HEAP_BYTES_PER_ROOM = 1L << 30;
+
+    static final int ROOM_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ROOM, 1, 64);
+
     private static final Semaphore CORES =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
+    private static final Semaphore ROOMS = new Semaphore(ROOM_COUNT, true);
     private static final ThreadFactory THREADS =
             Thread.ofVirtual().name("engine-job").factory();
 
-    private final LoadingCache<Long, Semaphore> deployments =
-            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(1, true)));
+    private final LoadingCache<Long, Shares> deployments =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(Shares::new));
     private final BooleanSupplier ended;
     private final Consumer<Runnable> input;
 
@@ -37,10 +48,7 @@ final class Jobs {
     private void run(Host.Job job, Slices slices) {
         slices.begin();
         try {
-            job.run(() -> {
-                slices.makeWay();
-                return ended.getAsBoolean();
-            });
+            job.run(slices);
             input.accept(job::finish);
         } catch (RuntimeException | Error e) {
             // It ends the term, as it would have within a turn.
@@ -52,33 +60,71 @@ final class Jobs {
         }
     }
 
+    /** One deployment's claim to one of a pool's permits. */
+    private static final class Share {
+        private final Semaphore own = new Semaphore(1, true);
+        private final Semaphore pool;
+
+        Share(Semaphore pool) {
+            this.pool = pool;
+        }
+
+        void take() {
+            own.acquireUninterruptibly();
+            pool.acquireUninterruptibly();
+        }
+
+        void giveBack() {
+            pool.release();
+            own.release();
+        }
+    }
+
+    private static final class Shares {
+        final Share core = new Share(CORES);
+        final Share room = new Share(ROOMS);
+    }
+
     /** One job's time on a core. */
-    private static final class Slices {
-        private final Semaphore deployment;
+    private final class Slices implements Patience {
+        private final Shares shares;
         private long endNanos;
 
-        Slices(Semaphore deployment) {
-            this.deployment = deployment;
+        Slices(Shares shares) {
+            this.shares = shares;
         }
 
         void begin() {
-            deployment.acquireUninterruptibly();
-            CORES.acquireUninterruptibly();
+            shares.core.take();
             endNanos = EngineHost.nowNanos() + SLICE_NANOS;
         }
 
+        @Override
         @SuppressWarnings("ThreadPriorityCheck") // Only this makes a busy virtual thread give up its carrier.
-        void makeWay() {
+        public boolean runsOut(long aheadNanos) {
             if (EngineHost.nowNanos() >= endNanos) {
                 end();
                 Thread.yield();
                 begin();
             }
+            return ended.getAsBoolean();
+        }
+
+        /** It waits without its core, which those who have the rooms need. */
+        @Override
+        public void takeRoom() {
+            end();
+            shares.room.take();
+            begin();
+        }
+
+        @Override
+        public void returnRoom() {
+            shares.room.giveBack();
         }
 
         void end() {
-            CORES.release();
-            deployment.release();
+            shares.core.giveBack();
         }
     }
 }

@@ -3,7 +3,6 @@ package dev.tidelock.engine.negotiate;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.end.Region;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,24 @@ final class Aside<T> implements Host.Job {
     }
 
     @Override
-    public void run(BooleanSupplier mustStop) {
+    public void run(Patience hosts) {
         try {
-            result = call.apply(_ -> cancelled || mustStop.getAsBoolean());
+            result = call.apply(new Patience() {
+                @Override
+                public boolean runsOut(long aheadNanos) {
+                    return cancelled || hosts.runsOut(aheadNanos);
+                }
+
+                @Override
+                public void takeRoom() {
+                    hosts.takeRoom();
+                }
+
+                @Override
+                public void returnRoom() {
+                    hosts.returnRoom();
+                }
+            });
         } catch (Patience.RanOut _) {
             result = null;
         }
@@ -40,7 +54,6 @@ final class Aside<T> implements Host.Job {
 
     @Override
     public void finish() {
-
         then.accept(result);
     }
 }

@@ -24,20 +24,37 @@ public final class Inquiry {
     /** An obstacle, with its end if it is one. */
     public record Finding(Obstacle obstacle, @Nullable LiveEnd end) {}
 
-    private Inquiry() {}
+    private final Consumer<List<Finding>> answer;
+    private boolean answered;
+
+    private Inquiry(Consumer<List<Finding>> answer) {
+        this.answer = answer;
+    }
 
     static void start(Region region, View view, LiveEnd end, Consumer<List<Finding>> answer) {
         int index = end.viewIndex;
         Snapshot seen = new Snapshot(view);
         boolean slow = view.finder.isSlow();
-        Aside<List<Obstacle>> inquiry = new Aside<>(
+        Inquiry inquiry = new Inquiry(answer);
+        Aside<List<Obstacle>> search = new Aside<>(
                 patience -> view.automaton.explain(index, seen, patience),
-                obstacles -> answer.accept(
+                obstacles -> inquiry.conclude(
                         obstacles == null || (obstacles.isEmpty() && slow)
                                 ? List.of(SLOW)
                                 : findings(view, obstacles)));
-        region.context.timers.after(PATIENCE_NANOS, inquiry::cancel);
-        inquiry.start(region);
+        // A search that waits for a core or for memory notices only later that it is cancelled.
+        region.context.timers.after(PATIENCE_NANOS, () -> {
+            search.cancel();
+            inquiry.conclude(List.of(SLOW));
+        });
+        search.start(region);
+    }
+
+    private void conclude(List<Finding> findings) {
+        if (!answered) {
+            answered = true;
+            answer.accept(findings);
+        }
     }
 
     private static List<Finding> findings(View view, List<Obstacle> obstacles) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
@@ -19,12 +20,15 @@ import java.util.Map;
 
 /** The fields of a request to a port. The value is cut out of the body as it stands, and is never decoded. */
 final class PortBody {
+    /** A body is one level deeper than the value in it. */
+    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH + 1);
+
     private final Map<String, Object> fields = new HashMap<>();
 
     /** Reads a body that may have only the named fields. */
     PortBody(ByteString body, List<String> allowed) {
         byte[] bytes = body.toByteArray();
-        try (JsonParser parser = JsonText.BODY_FACTORY.createParser(bytes)) {
+        try (JsonParser parser = PARSERS.of(bytes)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw bad("the body must be a JSON object");
             }

@@ -1,29 +1,16 @@
 package dev.tidelock.server.ports;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.ByteString;
+import dev.tidelock.model.JsonParsers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that bytes are one JSON value in UTF-8, without building anything from them. */
 public final class JsonText {
-    /** Reads only UTF-8, so that offsets count bytes. Keys are the clients' own, and so are not interned. */
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-            .build();
-
-    /** For a request's body, which is one level deeper than the value in it. */
-    public static final JsonFactory BODY_FACTORY = FACTORY.rebuild()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH + 1)
-                    .build())
-            .build();
+    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
 
     private JsonText() {}
 
@@ -33,7 +20,7 @@ public final class JsonText {
         if (!text.isValidUtf8()) {
             return "it is not UTF-8";
         }
-        try (JsonParser parser = FACTORY.createParser(text.newInput())) {
+        try (JsonParser parser = PARSERS.of(text)) {
             if (parser.nextToken() == null) {
                 return "it is empty";
             }

@@ -1,0 +1,60 @@
+package dev.tidelock.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.engine.Host;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class JobsTest {
+    private static final Duration LIMIT = Duration.ofMinutes(2);
+
+    private record Job(Consumer<Patience> work, CountDownLatch finished) implements Host.Job {
+        @Override
+        public void run(Patience patience) {
+            work.accept(patience);
+        }
+
+        @Override
+        public void finish() {
+            finished.countDown();
+        }
+    }
+
+    @Test
+    void jobsWaitForRoomAndLeaveTheCoresToOthersMeanwhile() {
+        Jobs jobs = new Jobs(() -> false, Runnable::run);
+        int count = Jobs.ROOM_COUNT + 8;
+        CountDownLatch started = new CountDownLatch(count);
+        CountDownLatch smallFinished = new CountDownLatch(1);
+        CountDownLatch finished = new CountDownLatch(count);
+        AtomicInteger inRooms = new AtomicInteger();
+        AtomicInteger most = new AtomicInteger();
+        Consumer<Patience> large = patience -> {
+            started.countDown();
+            patience.takeRoom();
+            most.accumulateAndGet(inRooms.incrementAndGet(), Math::max);
+            while (smallFinished.getCount() > 0) {
+                var _ = patience.runsOut(0);
+            }
+            inRooms.decrementAndGet();
+            patience.returnRoom();
+        };
+        try {
+            for (int deployment = 0; deployment < count; deployment++) {
+                jobs.start(deployment, new Job(large, finished));
+            }
+            assertThat(Uninterruptibles.awaitUninterruptibly(started, LIMIT)).isTrue();
+            jobs.start(count, new Job(_ -> {}, smallFinished));
+            assertThat(Uninterruptibles.awaitUninterruptibly(finished, LIMIT)).isTrue();
+        } finally {
+            smallFinished.countDown();
+        }
+        assertThat(most.get()).isBetween(1, Jobs.ROOM_COUNT);
+    }
+}
