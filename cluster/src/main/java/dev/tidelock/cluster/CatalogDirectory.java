@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.Leaders;
@@ -27,6 +28,31 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
                 port,
                 (layout, found) ->
                         new Route(view.sightings().shard(layout, found.place().shard()), found.operation()));
+    }
+
+    @Override
+    public @Nullable Route closedPort(String connector, String port) {
+        Deployment deployment = view.get().deployments().get(connector);
+        if (deployment == null) {
+            return null;
+        }
+        Layout.ClosedPort closed = deployment.layout().closedPorts().get(port);
+        if (deployment.stage().settled()) {
+            return closed == null
+                    ? null
+                    : new Route(
+                            closed.shard(),
+                            closed.operation(),
+                            deployment.layout().id());
+        }
+        Layout other = deployment.other();
+        if (closed != null
+                || (other != null
+                        && (other.ports().containsKey(port)
+                                || other.closedPorts().containsKey(port)))) {
+            throw Waiting.unavailable(connector + " is " + deployment.stage().word());
+        }
+        return null;
     }
 
     @Override

@@ -11,6 +11,15 @@ public interface Directory {
     @Nullable
     Route port(String connector, String port);
 
+    /**
+     * Where the outcomes of a port that is no longer deployed are kept; null if there are none.
+     *
+     * @throws ClusterException {@code UNAVAILABLE} if they are on their way between shards
+     */
+    default @Nullable Route closedPort(String connector, String port) {
+        return null;
+    }
+
     /** Completes, on any thread, once the port is not between two shards. This server may never hear that. */
     default CompletableFuture<Void> arrival(String connector, String port) {
         return CompletableFuture.completedFuture(null);
@@ -54,6 +63,16 @@ public interface Directory {
     /**
      * Where a port runs. While its connector is being changed, the shard answers {@code NO_SUCH_PORT}: a client
      * should then try again, for as long as the route exists.
+     *
+     * @param keeper for a closed port, the deployment that keeps its outcomes; otherwise null
      */
-    record Route(int shard, Operation operation) {}
+    record Route(int shard, Operation operation, @Nullable Long keeper) {
+        public Route(int shard, Operation operation) {
+            this(shard, operation, null);
+        }
+
+        public boolean isClosed() {
+            return keeper != null;
+        }
+    }
 }

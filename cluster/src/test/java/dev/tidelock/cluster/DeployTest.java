@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Describe;
+import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
@@ -146,6 +148,30 @@ class DeployTest {
         assertThat(new TestClient(cluster, "closed", "out").take()).isEqualTo("1");
         assertThat(cluster.admin().undeploy(new Undeploy("closed", false)).dropped())
                 .isZero();
+    }
+
+    @Test
+    void deadLettersAreKeptByAConnectorThatCanMakeNoMore() {
+        cluster.deploy("letters", "main(in, out) { fifo<8>(in, m) transformer<\"value.x\">(m, out) }");
+        new TestClient(cluster, "letters", "in").put(7);
+        new TestClient(cluster, "letters", "in").putAt(2, "{\"x\": 1}");
+
+        assertThat(new TestClient(cluster, "letters", "out").take()).isEqualTo("1");
+        cluster.deploy("letters", "main(in, out) { transformer<\"value.x\">(in, m) fifo1(m, out) }");
+
+        assertThat(new TestClient(cluster, "letters", "dead-letter").take()).contains("7");
+    }
+
+    @Test
+    void describeFollowsAMove() {
+        cluster.deploy("drawn", QUEUE);
+        for (String server : List.of("b1", "c1")) {
+            cluster.admin().move(new Move("drawn", server, false));
+
+            TestCluster.await(
+                    () -> cluster.admin().describe(new Describe("drawn")).nodes(),
+                    nodes -> nodes.stream().allMatch(node -> server.equals(node.server())));
+        }
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -61,7 +62,7 @@ final class Assembler {
         wireCounts = new int[wiring.regionCount];
     }
 
-    Plan assemble(String name, long deployment) {
+    Plan assemble(String name, long deployment, boolean inheritsDeadLetters) {
         wiring.connector.ports().forEach(this::addPort);
         AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards);
         for (Channel channel : wiring.connector.channels()) {
@@ -76,7 +77,7 @@ final class Assembler {
         Set<Plan.Place> fragments = new HashSet<>(places);
         allDrafts().forEach(draft -> fragments.add(new Plan.Place(draft.region, draft.shard)));
         if (!regionsWithExpressions.isEmpty()) {
-            addDeadLetters();
+            addDeadLetters(inheritsDeadLetters);
         }
         return new Plan(
                 parts(name, deployment),
@@ -155,10 +156,16 @@ final class Assembler {
         });
     }
 
-    private void addDeadLetters() {
+    private void addDeadLetters(boolean inherited) {
         List<Draft> senders = allDrafts()
                 .filter(draft -> regionsWithExpressions.get(draft.region) && regionsWithStoredItems.get(draft.region))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (senders.isEmpty() && inherited) {
+            allDrafts()
+                    .filter(draft -> regionsWithExpressions.get(draft.region))
+                    .limit(1)
+                    .forEach(senders::add);
+        }
         int shard = Stream.concat(senders.stream(), allDrafts())
                 .map(draft -> draft.shard)
                 .min(Comparator.comparing(shards::isSiteDurable))

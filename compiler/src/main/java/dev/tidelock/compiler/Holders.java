@@ -50,6 +50,9 @@ final class Holders {
     /** The region of each channel that judges or rewrites items. */
     private final Map<Integer, Integer> expressions = new HashMap<>();
 
+    /** By the digest of each port's name, the ports whose items can reach it. */
+    private final Map<Long, PortSet> writers = new HashMap<>();
+
     private final BitSet prefilled = new BitSet();
     private final BitSet spouts = new BitSet();
     private final Circuits circuits;
@@ -91,6 +94,14 @@ final class Holders {
         return profiles.stream()
                 .filter(profile -> profile.puts().isEmpty() && !fed.get(profile.vertex()))
                 .toList();
+    }
+
+    /** Whether the other connector's holder has a reader that {@code own} lacks, though its items reach that reader here. */
+    boolean bypasses(Profile own, Profile other) {
+        return other.takes()
+                .without(own.takes())
+                .mapToObj(writers::get)
+                .anyMatch(puts -> puts == null || puts.mayMeet(own.puts(), writers::containsKey));
     }
 
     private List<Profile> within(BitSet vertices) {
@@ -181,6 +192,8 @@ final class Holders {
         PortSet[] puts = ways.ports(Direction.UP, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
         PortSet[] takes = ways.ports(Direction.DOWN, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
         PortSet[] gates = ways.ports(Direction.DOWN, vertex -> drained(vertex, puts, takes));
+        namedPorts.forEach(
+                (vertex, name) -> name.without(PortSet.NONE).forEach(port -> writers.put(port, puts[vertex])));
         long[] in = ways.digests(Direction.UP, graph::label);
         long[] out = ways.digests(Direction.DOWN, graph::label);
         long[] shapes =

@@ -30,17 +30,22 @@ public final class Planner {
      */
     public static Plan plan(
             String name, long deployment, Connector connector, List<PlacementRule> rules, List<ShardSlot> slots) {
-        return plan(name, deployment, connector, rules, slots, null);
+        return plan(name, deployment, connector, rules, slots, null, false);
     }
 
-    /** Puts all regions that no rule touches on the shard {@code home} or, if that is null, wherever is best. */
+    /**
+     * Puts all regions that no rule touches on the shard {@code home} or, if that is null, wherever is best.
+     *
+     * @param inheritsDeadLetters whether a port for them needs a buffer even if this connector can add nothing to it
+     */
     public static Plan plan(
             String name,
             long deployment,
             Connector connector,
             List<PlacementRule> rules,
             List<ShardSlot> slots,
-            @Nullable Integer home) {
+            @Nullable Integer home,
+            boolean inheritsDeadLetters) {
         ConnectorCheck.validate(connector);
         Shards shards = new Shards(slots);
         Wiring wiring = new Wiring(connector);
@@ -48,6 +53,6 @@ public final class Planner {
         Chains chains = new Chains(wiring, pins);
         int[] nodeShards = new RegionCutter(wiring, chains, pins, shards).nodeShards();
         new RegionSpreader(wiring, chains, shards, nodeShards).placeTheRest(home);
-        return new Assembler(wiring, chains, shards, nodeShards).assemble(name, deployment);
+        return new Assembler(wiring, chains, shards, nodeShards).assemble(name, deployment, inheritsDeadLetters);
     }
 }

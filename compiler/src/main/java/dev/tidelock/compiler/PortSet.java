@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Some ports of one of two connectors that are compared. Those that both have are known by a digest each, and a set that
@@ -70,7 +72,19 @@ final class PortSet {
 
     /** Whether it has a port that the other set lacks, or may have. */
     boolean exceeds(PortSet other) {
-        return hasStranger || Arrays.stream(common).anyMatch(port -> Arrays.binarySearch(other.common, port) < 0);
+        return hasStranger || without(other).findAny().isPresent();
+    }
+
+    /** The digests of the ports, of those that both connectors have, which it has and the other set lacks. */
+    LongStream without(PortSet other) {
+        return Arrays.stream(common).filter(port -> Arrays.binarySearch(other.common, port) < 0);
+    }
+
+    /** Whether the sets have a port in common, or may have, given which digests stand for a single port. */
+    boolean mayMeet(PortSet other, LongPredicate single) {
+        return without(other).count() < common.length
+                || !LongStream.concat(Arrays.stream(common), Arrays.stream(other.common))
+                        .allMatch(single);
     }
 
     /** In words, given the common ports by their digests. */

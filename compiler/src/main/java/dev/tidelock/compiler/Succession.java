@@ -47,9 +47,14 @@ public final class Succession {
      *
      * @param remark whom the heir serves, or why there is none, as the end of a sentence about {@code before}
      * @param circuit the same for all holders among which the connector's own tokens go round
-     * @param mistreats whether items that went to the heir would pass other expressions than either connector gives them
+     * @param objection why items that went to the heir would end as in neither connector, as the end of a sentence
      */
-    public record Match(Holder before, @Nullable Holder heir, String remark, int circuit, boolean mistreats) {}
+    public record Match(
+            Holder before,
+            @Nullable Holder heir,
+            String remark,
+            int circuit,
+            @Nullable String objection) {}
 
     private final Holders old;
     private final Holders next;
@@ -79,7 +84,7 @@ public final class Succession {
                     heir == null ? null : heir.holder(),
                     heir == null ? pairing.whyAlone(profile) : heir.takes().describe(ports),
                     profile.circuit() == NO_CIRCUIT ? NO_CIRCUIT : circuits.find(profile.circuit()),
-                    heir != null && !profile.treatment().goesOnIn(heir.treatment())));
+                    heir == null ? null : objection(profile, heir)));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
     }
@@ -122,6 +127,16 @@ public final class Succession {
                 .toList());
     }
 
+    private @Nullable String objection(Profile profile, Profile heir) {
+        if (!profile.treatment().goesOnIn(heir.treatment())) {
+            return "the way to it and the way from it both change";
+        }
+        if (old.bypasses(profile, heir)) {
+            return "would gain a reader that may have had the same items already";
+        }
+        return next.bypasses(heir, profile) ? "would lose a reader that still gets the items of its writers" : null;
+    }
+
     private void findReseeded() {
         Map<Integer, Long> gains = new HashMap<>();
         for (Profile profile : old.profiles) {
@@ -156,13 +171,13 @@ public final class Succession {
             Holder holder = old.get(index);
             matches.add(
                     next.isEmpty()
-                            ? new Match(holder, null, Pairing.GONE, NO_CIRCUIT, false)
+                            ? new Match(holder, null, Pairing.GONE, NO_CIRCUIT, null)
                             : new Match(
                                     holder,
                                     byName.getOrDefault(holder.name(), next.get(index % next.size())),
                                     "for " + Connector.DEAD_LETTER,
                                     NO_CIRCUIT,
-                                    false));
+                                    null));
         }
     }
 

@@ -45,6 +45,12 @@ public interface Admin {
     /** Lets go of a drained part that will not run again, apart from its clients' outcomes and marks. No request waits on. */
     void retire(long deployment, Runnable saved);
 
+    /**
+     * Opens a session that only reads the outcomes which a deployment keeps for a port that will not run in it again. The
+     * first request that needs more ends it with {@link Problem#NO_SUCH_PORT}, and so does {@link Session#forget}.
+     */
+    Session openClosed(long deployment, String port, String client, Opening opening, Caller caller);
+
     void remove(long deployment, Runnable saved);
 
     Mover mover();

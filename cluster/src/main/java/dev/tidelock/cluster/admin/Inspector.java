@@ -103,10 +103,10 @@ final class Inspector {
         return new Inspect.Reply(
                 deployment.name(),
                 buffers.stream()
-                        .filter(buffer -> !holdsDeadLetters(buffer.name()))
+                        .filter(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name()))
                         .toList(),
                 deadLetters(buffers.stream()
-                        .filter(buffer -> holdsDeadLetters(buffer.name()))
+                        .filter(buffer -> Layout.BufferPlace.isForDeadLetters(buffer.name()))
                         .toList()),
                 ends.all().stream()
                         .filter(end -> end.kind().port())
@@ -118,11 +118,14 @@ final class Inspector {
     Describe.Reply describe(Catalog catalog, Deployment deployment) {
         Definition definition = definition(catalog, deployment.layout());
         Connector connector = definition.connector();
+        // The plan names each part after the shard on which it was deployed.
+        Map<Integer, Integer> shards = new HashMap<>();
+        deployment.layout().parts().forEach(part -> shards.put(part.origin(), part.shard()));
         List<Describe.Node> nodes = IntStream.range(0, connector.nodes().size())
                 .mapToObj(node -> {
                     Plan.Place place = definition.plan().nodes().get(node);
-                    return new Describe.Node(
-                            connector.nodes().get(node), place.region(), place.shard(), leaders.leader(place.shard()));
+                    int shard = shards.getOrDefault(place.shard(), place.shard());
+                    return new Describe.Node(connector.nodes().get(node), place.region(), shard, leaders.leader(shard));
                 })
                 .toList();
         Map<EndName, Integer> endNodes = endNodes(definition);
@@ -200,10 +203,6 @@ final class Inspector {
 
     private static Inspect.Item shown(Queries.Item item, boolean asText) {
         return new Inspect.Item(asText ? Json.write(item.json()).toStringUtf8() : item.json(), item.opaque());
-    }
-
-    private static boolean holdsDeadLetters(String buffer) {
-        return buffer.contains("->" + Connector.DEAD_LETTER);
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */

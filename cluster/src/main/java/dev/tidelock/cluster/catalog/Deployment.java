@@ -33,12 +33,13 @@ public record Deployment(
 
     /** What is being done to the connector's parts. */
     public enum Stage {
-        /** Starts with only the clients' outcomes of the layout before, if there was one. */
+        /** Starts with only the clients' outcomes of the layout before, if there was one. Fires nothing. */
         INSTALLING("installing"),
         RUNNING("running"),
         FREEZING("changing"),
         /** Starts with all that the layout before held. */
         REPLACING("changing"),
+        /** Lets the new parts fire, and erases those before them. */
         RETIRING("running"),
         THAWING("changing"),
         MOVING("moving"),

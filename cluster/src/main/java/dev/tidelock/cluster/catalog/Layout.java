@@ -1,10 +1,12 @@
 package dev.tidelock.cluster.catalog;
 
 import com.google.common.collect.Maps;
+import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the deployment's number: the version of the catalog that recorded it
  * @param digest of the connector and its placement rules
  * @param ports by name, in the connector's order
+ * @param closedPorts those that run no more, and whose clients' outcomes a part keeps
  * @param stranded the buffers and cells that no put can reach, but acknowledged items that a change has kept can; null
  *     if a release before 0.3 deployed it
  * @param keptAt the server to which an operator has moved the connector; the balancer leaves it there
@@ -25,10 +28,16 @@ public record Layout(
         Size size,
         List<PartPlace> parts,
         Map<String, PortPlace> ports,
+        Map<String, ClosedPort> closedPorts,
         List<FragmentPlace> fragments,
         List<BufferPlace> buffers,
         @Nullable List<String> stranded,
         @Nullable String keptAt) {
+
+    public Layout {
+        // Releases before 0.3 did not record them.
+        closedPorts = Objects.requireNonNullElse(closedPorts, Map.of());
+    }
 
     /** As {@code check} counts. */
     public record Size(int channels, int regions, int fragments) {}
@@ -76,6 +85,9 @@ public record Layout(
     /** A port, and the fragment that has it. */
     public record PortPlace(Operation operation, Place place) {}
 
+    /** A port that runs no more, and the shard that keeps its outcomes. */
+    public record ClosedPort(Operation operation, int shard) {}
+
     /**
      * The fragments on one shard that have the same {@code nodes} of the main component. Most have none, and so take a
      * few bytes each.
@@ -87,7 +99,15 @@ public record Layout(
      *
      * @param tokensOnly no put's item can reach it: unless it is stranded, it holds only what the connector makes
      */
-    public record BufferPlace(String name, int capacity, Place writer, Place reader, boolean tokensOnly) {}
+    public record BufferPlace(String name, int capacity, Place writer, Place reader, boolean tokensOnly) {
+        public boolean holdsDeadLetters() {
+            return isForDeadLetters(name);
+        }
+
+        public static boolean isForDeadLetters(String buffer) {
+            return buffer.contains("->" + Connector.DEAD_LETTER);
+        }
+    }
 
     public List<Integer> shards() {
         return parts.stream().map(PartPlace::shard).toList();
@@ -98,11 +118,15 @@ public record Layout(
     }
 
     public Layout withKeptAt(@Nullable String server) {
-        return new Layout(id, digest, size, parts, ports, fragments, buffers, stranded, server);
+        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, stranded, server);
     }
 
     public Layout withStranded(List<String> holders) {
-        return new Layout(id, digest, size, parts, ports, fragments, buffers, holders, keptAt);
+        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, holders, keptAt);
+    }
+
+    public Layout withClosedPorts(Map<String, ClosedPort> closed) {
+        return new Layout(id, digest, size, parts, ports, closed, fragments, buffers, stranded, keptAt);
     }
 
     /** Gives each part the ties that are listed under its origin. */
@@ -111,7 +135,7 @@ public record Layout(
                 .map(part -> new PartPlace(
                         part.shard(), part.load(), part.neighbours(), ties.get(part.origin()), part.travels()))
                 .toList();
-        return new Layout(id, digest, size, tied, ports, fragments, buffers, stranded, keptAt);
+        return new Layout(id, digest, size, tied, ports, closedPorts, fragments, buffers, stranded, keptAt);
     }
 
     /** This layout after the part on shard {@code from} has moved. */
@@ -134,6 +158,8 @@ public record Layout(
                         .toList(),
                 new LinkedHashMap<>(Maps.transformValues(
                         ports, port -> new PortPlace(port.operation(), place.apply(port.place())))),
+                new LinkedHashMap<>(Maps.transformValues(
+                        closedPorts, port -> new ClosedPort(port.operation(), shard.applyAsInt(port.shard())))),
                 fragments.stream()
                         .map(alike ->
                                 new FragmentPlace(shard.applyAsInt(alike.shard()), alike.nodes(), alike.regions()))
@@ -155,6 +181,6 @@ public record Layout(
         List<PartPlace> idle = parts.stream()
                 .map(part -> new PartPlace(part.shard(), 0, List.of(), null, null))
                 .toList();
-        return new Layout(id, digest, size, idle, Map.of(), List.of(), List.of(), List.of(), null);
+        return new Layout(id, digest, size, idle, Map.of(), closedPorts, List.of(), List.of(), List.of(), null);
     }
 }

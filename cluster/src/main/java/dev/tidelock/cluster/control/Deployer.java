@@ -161,9 +161,12 @@ final class Deployer {
         Slots slots = new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites());
         Deployment running = edit.base().deployed(recipe.name());
         Integer home = running == null ? null : slots.keep(running.layout());
+        boolean deadLetters =
+                running != null && running.layout().buffers().stream().anyMatch(Layout.BufferPlace::holdsDeadLetters);
         Plan plan;
         try {
-            plan = Planner.plan(recipe.name(), edit.version(), recipe.connector(), recipe.rules(), slots.all(), home);
+            plan = Planner.plan(
+                    recipe.name(), edit.version(), recipe.connector(), recipe.rules(), slots.all(), home, deadLetters);
         } catch (PlanException e) {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }

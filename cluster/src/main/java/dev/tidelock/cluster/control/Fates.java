@@ -76,8 +76,8 @@ final class Fates {
             losses.add(holds + ", and " + match.remark());
         } else if (!fits(match)) {
             losses.add(holds + ", more than its new capacity");
-        } else if (match.mistreats()) {
-            losses.add(holds + ", and the way to it and the way from it both change");
+        } else if (match.objection() != null) {
+            losses.add(holds + ", and " + match.objection());
         } else if (reseeded) {
             losses.add(holds + ", and would start with " + Inheritance.items(heir.initial()) + " in place of "
                     + match.before().initial());

@@ -58,6 +58,7 @@ final class Inheritance {
     private final List<String> destinations = new ArrayList<>();
     private final List<String> restarts = new ArrayList<>();
     private final List<String> stranded = new ArrayList<>();
+    private final List<Found> closed = new ArrayList<>();
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
@@ -121,6 +122,11 @@ final class Inheritance {
     /** For {@link Layout#stranded} of the new deployment. */
     List<String> stranded() {
         return stranded;
+    }
+
+    /** For {@link Layout#closedPorts} of the new deployment. */
+    Map<String, Layout.ClosedPort> closedPorts() {
+        return Layouts.closedPorts(closed);
     }
 
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
@@ -232,6 +238,7 @@ final class Inheritance {
             Target target = targets.getOrDefault(name(stock), new Target(keeper, Move.NO_END));
             send(target.shard(), 0, port, Move.whole(stock, target.end()));
             if (target.end() == Move.NO_END) {
+                closed.add(new Found(keeper, stock));
                 goneBytes += stock.bytes();
                 if (stock.items() > 0 && layout.ports().containsKey(stock.name())) {
                     losses.add("port " + stock.name() + " would go, but keeps " + items(stock.items())

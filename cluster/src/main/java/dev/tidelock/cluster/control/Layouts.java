@@ -56,6 +56,7 @@ final class Layouts {
                         .map(part -> part(part, ties.get(part.shard())))
                         .toList(),
                 ports(connector, ends),
+                Map.of(),
                 fragments(connector, plan),
                 buffers(plan, ends),
                 List.of(),
@@ -68,6 +69,19 @@ final class Layouts {
                 .forEach(fragment -> fragment.ends()
                         .forEach(end -> ends.putIfAbsent(new EndName(end.kind(), end.name()), place(fragment))));
         return ends;
+    }
+
+    /** The ports among the stocks, each kept where it is found. */
+    static Map<String, Layout.ClosedPort> closedPorts(List<Inheritance.Found> stocks) {
+        Map<String, Layout.ClosedPort> closed = new LinkedHashMap<>();
+        for (Inheritance.Found found : stocks) {
+            End.Kind kind = found.stock().kind();
+            if (kind.port()) {
+                Operation operation = kind == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
+                closed.putIfAbsent(found.stock().name(), new Layout.ClosedPort(operation, found.shard()));
+            }
+        }
+        return closed;
     }
 
     /** By shard. */

@@ -40,6 +40,9 @@ final class Rollout {
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
     private static final int CAUSES_SHOWN = 5;
 
+    /** What a frozen connector holds, and whether nothing is on its way between its parts. */
+    private record Frozen(List<Found> stocks, boolean drained) {}
+
     private final String name;
     private final CatalogWriter writer;
     private final Calls calls;
@@ -105,7 +108,10 @@ final class Rollout {
             case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
             case INSTALLING, REPLACING -> install(deployment);
             case RETIRING -> {
-                order(Objects.requireNonNull(other), Orders.REMOVE);
+                order(layout, Orders.THAW);
+                if (other != null) {
+                    order(other, Orders.REMOVE);
+                }
                 yield deployment.at(Stage.RUNNING);
             }
             case ABANDONING -> {
@@ -162,7 +168,7 @@ final class Rollout {
                 // Once it is being replaced, the connector would stand still for as long as a new shard has no leader.
                 calls.all(next.shards(), shard -> room.space(shard, next.id()));
             }
-            return decide(deployment, freeze(deployment.layout()));
+            return decide(deployment, freeze(deployment));
         } catch (ClusterException e) {
             if (Waiting.stopping()) {
                 throw e;
@@ -172,7 +178,8 @@ final class Rollout {
         }
     }
 
-    private Deployment decide(Deployment deployment, List<Found> stocks) {
+    private Deployment decide(Deployment deployment, Frozen frozen) {
+        List<Found> stocks = frozen.stocks();
         Layout layout = deployment.layout();
         Layout next = deployment.other();
         if (next != null) {
@@ -189,18 +196,30 @@ final class Rollout {
         dropped = Inheritance.undelivered(stocks, layout, writer.definition(layout.id())).stream()
                 .mapToLong(Stock::items)
                 .sum();
-        return deployment.at(dropped > 0 ? Stage.DISCARDING : Stage.CLEARING);
+        Stage stage = dropped > 0 || !frozen.drained() ? Stage.DISCARDING : Stage.CLEARING;
+        return new Deployment(name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null);
     }
 
-    private List<Found> freeze(Layout layout) {
+    /** What was on its way to a part that is lost never arrives, so only force gets past that. */
+    private Frozen freeze(Deployment deployment) {
+        Layout layout = deployment.layout();
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
-        while (order(layout, Orders.FREEZE).contains(false)) {
-            if (deadline.passed()) {
-                throw Waiting.unavailable("a step stayed in doubt for " + DRAIN_PATIENCE.toSeconds() + " s");
-            }
+        List<Orders.Drain> parts = order(layout, Orders.FREEZE);
+        while (parts.contains(Orders.Drain.BUSY) && !deadline.passed()) {
             Waiting.sleep(DRAIN_POLL);
+            parts = order(layout, Orders.FREEZE);
         }
-        return count(calls, leaders, layout, ORDER_PATIENCE);
+        boolean drained = !parts.contains(Orders.Drain.BUSY);
+        if (!drained && !parts.contains(Orders.Drain.LOST)) {
+            throw Waiting.unavailable("a step stayed in doubt for " + DRAIN_PATIENCE.toSeconds() + " s");
+        }
+        if (!drained && deployment.stage() != Stage.FORCING) {
+            throw refuse(
+                    name + " has undelivered items",
+                    List.of("they are on their way to a part that is lost"),
+                    "drop them with `undeploy --force`");
+        }
+        return new Frozen(count(calls, leaders, layout, ORDER_PATIENCE), drained);
     }
 
     /** How much each end of a connector holds. */
@@ -250,8 +269,14 @@ final class Rollout {
         }
         calls.all(after.plan().parts(), part -> {
             int shard = part.shard();
+            // An install that can still be given up must not have fired, since its outcomes would go with it.
             var order = new Orders.Install(
-                    target(layout, shard), part, source.id(), inheritance.consignments(shard), inheritance.heirs());
+                    target(layout, shard),
+                    part,
+                    source.id(),
+                    inheritance.consignments(shard),
+                    inheritance.heirs(),
+                    !replacing);
             Duration patience = order.consignments().isEmpty() ? ORDER_PATIENCE : FILL_PATIENCE;
             String obstacle =
                     leaders.call(shard, Orders.INSTALL, order, patience).hindrance();
@@ -260,7 +285,7 @@ final class Rollout {
             }
             return true;
         });
-        return before == null ? deployment.at(Stage.RUNNING) : new Deployment(name, Stage.RETIRING, layout, before);
+        return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(inheritance.closedPorts()), before);
     }
 
     private void requireSafe(Inheritance inheritance) {

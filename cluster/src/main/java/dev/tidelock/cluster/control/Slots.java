@@ -73,13 +73,40 @@ final class Slots {
         if (unmade.isEmpty()) {
             return;
         }
-        CopyPlacer placer = new CopyPlacer(catalog, Attendance.EVERYONE);
+        CopyPlacer placer = new CopyPlacer(catalog, roster);
         plan.parts().forEach(part -> {
             Server home = unmade.get(part.shard());
             if (home != null) {
-                edit.put(placer.create(part.shard(), home, true));
+                edit.put(requireWhole(placer.create(part.shard(), home, true)));
             }
         });
+    }
+
+    /** A shard first forms with all its copies, so it can have none on a server that is down. */
+    private Shard requireWhole(Shard shard) {
+        List<Server> active = active();
+        List<Server> chosen = active.stream()
+                .filter(server -> shard.copies().contains(server.id()))
+                .toList();
+        if (!areEnough(chosen, active)) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "durability: site needs a new shard at site " + shard.site() + ", where only " + machines(chosen)
+                            + " of its machines can take a copy just now; nothing changed");
+        }
+        return shard;
+    }
+
+    private List<Server> active() {
+        return catalog.servers().stream()
+                .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
+                .map(Enrolment::server)
+                .toList();
+    }
+
+    private static boolean areEnough(List<Server> servers, List<Server> active) {
+        return machines(servers) >= Math.min(Shard.COPIES, machines(active))
+                && servers.size() >= Math.min(Shard.COPIES, active.size());
     }
 
     private void offerExisting(String replacing, Set<String> remoteSites) {
@@ -112,16 +139,11 @@ final class Slots {
     }
 
     private void offerUnmade(String site, PrimitiveIterator.OfInt ids) {
-        List<Server> active = catalog.servers().stream()
-                .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
-                .map(Enrolment::server)
-                .toList();
+        List<Server> active = active();
         List<Server> there =
                 active.stream().filter(server -> server.site().equals(site)).toList();
         // A site that does not exist is left to the planner, which names the sites that do.
-        if (!there.isEmpty()
-                && (machines(there) < Math.min(Shard.COPIES, machines(active))
-                        || there.size() < Math.min(Shard.COPIES, active.size()))) {
+        if (!there.isEmpty() && !areEnough(there, active)) {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST,
                     "durability: site keeps three copies on different machines at site " + site + ", which has only "

@@ -36,7 +36,7 @@ final class Carrier {
         this.part = order.part();
     }
 
-    /** Returns once the part runs. Throws if a leader that had some of it is gone; another attempt then begins again. */
+    /** Returns once the part is whole. Throws if a leader that had some of it is gone; another attempt then begins again. */
     void install() {
         int pieceBytes = Math.max(LEAST_PIECE_BYTES, BYTES_UNDER_WAY / Math.max(1, order.heirs()));
         long gathered = 0;
@@ -71,14 +71,18 @@ final class Carrier {
         deliver(true);
     }
 
-    /** Whether the part runs. */
+    /** Whether the part is whole. */
     private boolean deliver(boolean last) {
         Delivery delivery = new Delivery(
                 part.deployment(), attempt, deliveries, deliveries == 0 ? part : null, List.copyOf(pieces), last);
         pieces.clear();
         deliveries++;
-        Delivery.Receipt receipt =
-                orders.obey(order.target(), (admin, done) -> admin.install(delivery, done::complete));
+        Delivery.Receipt receipt = orders.obey(order.target(), (admin, done) -> {
+            admin.install(delivery, done::complete);
+            if (last && order.frozen()) {
+                admin.freeze(part.deployment(), true, () -> {});
+            }
+        });
         if (receipt == Delivery.Receipt.LOST) {
             throw interrupted(part.shard());
         }

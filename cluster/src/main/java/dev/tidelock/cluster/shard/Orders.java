@@ -6,7 +6,6 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Move;
-import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.Part;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,17 +28,25 @@ public final class Orders {
      * Brings a new part, which fetches its contents from the shards of the deployment {@code forebear}.
      *
      * @param heirs how many new parts are fetching at once
+     * @param frozen whether it is to wait for {@link #THAW}
      */
-    public record Install(Target target, Part part, long forebear, List<Consignment> consignments, int heirs) {}
+    public record Install(
+            Target target, Part part, long forebear, List<Consignment> consignments, int heirs, boolean frozen) {}
+
+    /** How far a part that is told to freeze had got. */
+    public enum Drain {
+        DRAINED,
+        BUSY,
+        /** The shard does not have it. */
+        LOST
+    }
 
     /** The hindrance is null once the part runs. */
     public record Installed(@Nullable String hindrance) {}
 
     public static final Method<Install, Installed> INSTALL = new Method<>("install", Install.class, Installed.class);
 
-    /** Answers whether the part was frozen and drained already. */
-    public static final Method<Target, Boolean> FREEZE = new Method<>("freeze", Target.class, Boolean.class);
-
+    public static final Method<Target, Drain> FREEZE = new Method<>("freeze", Target.class, Drain.class);
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
@@ -60,10 +67,12 @@ public final class Orders {
         calls.serve(
                 FREEZE,
                 target -> obey(target, (admin, done) -> {
-                    boolean drained = admin.report().stream()
+                    Drain drain = admin.report().stream()
                             .filter(part -> part.deployment() == target.deployment())
-                            .allMatch(PartReport::drained);
-                    admin.freeze(target.deployment(), true, () -> done.complete(drained));
+                            .map(part -> part.drained() ? Drain.DRAINED : Drain.BUSY)
+                            .findAny()
+                            .orElse(Drain.LOST);
+                    admin.freeze(target.deployment(), true, () -> done.complete(drain));
                 }));
         calls.serve(
                 THAW,

@@ -236,6 +236,7 @@ final class World {
                         new Layout.Size(1, 1, 1),
                         parts,
                         Map.of(),
+                        Map.of(),
                         List.of(),
                         List.of(),
                         List.of(),

@@ -62,6 +62,7 @@ class CatalogMachineTest {
     }
 
     private static Layout layout(long id) {
-        return new Layout(id, "", new Layout.Size(0, 0, 0), List.of(), Map.of(), List.of(), List.of(), List.of(), null);
+        return new Layout(
+                id, "", new Layout.Size(0, 0, 0), List.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(), null);
     }
 }

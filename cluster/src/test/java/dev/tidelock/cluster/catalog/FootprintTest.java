@@ -92,6 +92,7 @@ class FootprintTest {
     /** It takes 305 MiB. */
     private static Layout layout(int shard) {
         var part = new Layout.PartPlace(shard, 200_000, List.of(), null, null);
-        return new Layout(1, "", new Layout.Size(0, 1, 1), List.of(part), Map.of(), List.of(), List.of(), null, null);
+        return new Layout(
+                1, "", new Layout.Size(0, 1, 1), List.of(part), Map.of(), Map.of(), List.of(), List.of(), null, null);
     }
 }

@@ -101,11 +101,20 @@ class InheritanceTest {
 
     @Test
     void aSharedBufferMayGainAReaderOrLoseOne() {
-        String one = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(in, b) }";
-        String both = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(m, b) }";
+        String one = "main(in, other, a, b) { fifo1(in, m) sync(m, a) sync(other, b) }";
+        String both = "main(in, other, a, b) { fifo1(in, m) sync(m, a) sync(m, b) sync(other, b) }";
 
         assertThat(Bequest.of(one, both, "in->m").places()).containsOnly(entry("in->m", "in->m"));
         assertThat(Bequest.of(both, one, "in->m").places()).containsOnly(entry("in->m", "in->m"));
+    }
+
+    @Test
+    void aReaderThatMovesAcrossABufferNeitherMissesItsItemsNorGetsThemTwice() {
+        String before = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(in, b) }";
+        String behind = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(m, b) }";
+
+        assertRefused(Bequest.of(before, behind, "in->m"), "would gain a reader");
+        assertRefused(Bequest.of(behind, before, "in->m"), "would lose a reader");
     }
 
     @Test

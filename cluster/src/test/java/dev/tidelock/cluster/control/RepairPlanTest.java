@@ -69,7 +69,16 @@ class RepairPlanTest {
         Shard full = catalog.dataShards().getFirst();
         var part = new Layout.PartPlace(full.id(), 2500, List.of(), null, null);
         var layout = new Layout(
-                1, "", new Layout.Size(0, 0, 0), List.of(part), Map.of(), List.of(), List.of(), List.of(), null);
+                1,
+                "",
+                new Layout.Size(0, 0, 0),
+                List.of(part),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                null);
 
         edit(edit -> edit.put(new Deployment("large", Deployment.Stage.RUNNING, layout, null)));
         edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));

@@ -3,17 +3,21 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Quarters;
+import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.deploy.Arrivals;
+import dev.tidelock.engine.deploy.ClosedSession;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.link.Links;
@@ -220,6 +224,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                 bare.enter(Stage.DISCARDED);
             }
         });
+    }
+
+    @Override
+    public Session openClosed(long deployment, String port, String client, Opening opening, Caller caller) {
+        AssembledPart part = parts.get(deployment);
+        return new ClosedSession(context, part == null ? null : part.store, port, client, opening, caller);
     }
 
     @Override

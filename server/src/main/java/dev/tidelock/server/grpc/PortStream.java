@@ -178,7 +178,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             return;
         }
         Open open = first.request().getOpen();
-        if (route.operation() == Operation.TAKE && open.getAcceptsFeeds()) {
+        if (route.operation() == Operation.TAKE && !route.isClosed() && open.getAcceptsFeeds()) {
             readerRelief = relief.relieve(route.shard(), open.getNear(), thread, this::send);
         }
         session = ports.open(admitted, route, thread, readerRelief == null ? this::send : readerRelief::answer);

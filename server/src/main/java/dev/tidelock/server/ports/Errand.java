@@ -118,7 +118,7 @@ final class Errand {
                 (response, thrown) -> {
                     if (number == attemptsEnded) {
                         endAttempt();
-                        heard(route.shard(), thrown == null ? response : null);
+                        heard(route, thrown == null ? response : null);
                     }
                 },
                 thread);
@@ -132,12 +132,12 @@ final class Errand {
         }
     }
 
-    private void heard(int shard, @Nullable Response response) {
+    private void heard(Route route, @Nullable Response response) {
         if (response == null || response.hasRedirect() || response.equals(Exchange.NOT_HERE)) {
             if (!Exchange.NOT_HERE.equals(response)) {
                 noteUnanswered();
             }
-            ports.doubt(shard);
+            ports.doubt(route.shard());
             if (response != null) {
                 ports.doubtRoutes();
             }
@@ -147,7 +147,7 @@ final class Errand {
         } else if (response.hasError()) {
             ApiException error = Failure.exception(response.getError());
             // A round may hold the operation of a session that is ended.
-            if (response.hasOpened() && error.failure() == Failure.NOT_FOUND) {
+            if (response.hasOpened() && !route.isClosed() && error.failure() == Failure.NOT_FOUND) {
                 noteUnanswered();
             }
             failed(error);

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Venue;
 import dev.tidelock.model.NearNames;
+import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import java.util.Comparator;
@@ -36,7 +37,7 @@ public final class Ports {
         leaderWatch = new LeaderWatch(this::leader, directory::news);
     }
 
-    /** Where the port runs. Fails if it does not exist, if that cannot be told just now, or if the token falls short. */
+    /** Where the port runs, or else keeps outcomes. Fails if it does not exist, if that cannot be told just now, or if the token falls short. */
     public CompletableFuture<Route> locate(PortClient client) {
         Route known = directory.port(client.connector(), client.port());
         return known == null
@@ -68,8 +69,17 @@ public final class Ports {
                 throw Failure.UNAVAILABLE.because(
                         "this server does not know the port '" + client.address() + "', and cannot reach the catalog");
             }
-            throw Failure.NOT_FOUND.because(describeMissing(client));
+            // A repeat still gets its outcome. A client that resumes has none to make.
+            Route closed = client.resume() ? null : directory.closedPort(client.connector(), client.port());
+            if (closed == null) {
+                throw missing(client);
+            }
+            return permitted(client, closed);
         });
+    }
+
+    ApiException missing(PortClient client) {
+        return Failure.NOT_FOUND.because(describeMissing(client));
     }
 
     /**

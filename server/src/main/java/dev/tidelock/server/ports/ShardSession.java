@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardSession {
     private final Ports ports;
     private final PortClient client;
+    private final Route route;
     private final int shard;
     private final Leadership leadership;
     private final Executor thread;
@@ -44,6 +45,7 @@ public final class ShardSession {
             Consumer<Response> listener) {
         this.ports = ports;
         this.client = client;
+        this.route = route;
         this.shard = route.shard();
         this.leadership = leadership;
         this.thread = thread;
@@ -63,10 +65,13 @@ public final class ShardSession {
                 client.resume(),
                 client.generation(),
                 arrivedNanos.stream().map(nanos -> nanos + offsetNanos).findAny());
+        Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(
                 0,
-                engine -> session = engine.open(client.connector(), client.port(), client.client(), opening, answers));
+                engine -> session = keeper == null
+                        ? engine.open(client.connector(), client.port(), client.client(), opening, answers)
+                        : engine.admin().openClosed(keeper, client.port(), client.client(), opening, answers));
     }
 
     /** Passes on news of a likely successor, which only a session that lasts has a use for. */
@@ -91,6 +96,13 @@ public final class ShardSession {
             if (session != null && !answers.hasFailed()) {
                 answers.expect(batch, arrivedNanos);
                 work.accept(session);
+                // A client that only pings has no more repeats, and would wait in vain for its `done` to be saved.
+                if (route.isClosed()
+                        && batch.request().getPing()
+                        && batch.firstSeq() == 0
+                        && !batch.request().hasRecall()) {
+                    session.forget();
+                }
             }
         });
     }
@@ -153,17 +165,19 @@ public final class ShardSession {
     private void explainMissingPort() {
         var _ = ports.locateElsewhere(client, shard)
                 .whenCompleteAsync(
-                        (route, thrown) -> {
+                        (now, thrown) -> {
                             if (!closed) {
-                                listener.accept(
-                                        thrown == null
-                                                ? Response.newBuilder()
-                                                        .setRedirect(ports.redirect(route.shard()))
-                                                        .build()
-                                                : lastResponse(thrown));
+                                listener.accept(thrown == null ? sendOn(now) : lastResponse(thrown));
                             }
                         },
                         thread);
+    }
+
+    /** Once the kept outcomes of a closed port have been asked, there is nowhere else to go. */
+    private Response sendOn(Route now) {
+        return now.isClosed() && now.equals(route)
+                ? lastResponse(ports.missing(client))
+                : Response.newBuilder().setRedirect(ports.redirect(now.shard())).build();
     }
 
     /** Ends a stream that cannot be served. If the cause may pass, the client is told to try again. */

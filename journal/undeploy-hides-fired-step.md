@@ -1,0 +1,27 @@
+# An undeploy answered 404 to a request that had fired
+
+An independent model tester of changes and moves found it in 0.2.0. During a plain `undeploy` of a `sync` over two sites, puts were
+acknowledged while their takes got 404 (`faults/undeploy_hides_fired_step.py`).
+
+## Cause
+
+Freezing ends all sessions, while rounds in flight still finish and save their outcomes. The repeat then found no port, although the shard
+kept its outcome. Any answer that was lost just before an undeploy, or before a change that removed its port, had the same end.
+
+## Fix
+
+A layout lists its closed ports, with the shards that keep their outcomes. A request for one goes there, and a `ClosedSession` answers it
+from those outcomes. Only a request that has no outcome gets 404. While the outcomes are between shards, the answer is unknown.
+
+## Cost
+
+The catalog keeps a line for each closed port that had clients. A 404 for such a port needs its shard's leader.
+
+## Tests
+
+`ClosedPortsTest`, over HTTP and gRPC.
+
+## What is left, and what was set aside
+
+Keeping sessions open until their rounds end would have mended the script, but not a lost answer. `done` and `resume` still get 404 on a
+closed port, and so do repeats for a name that 0.2.0 undeployed, until it is deployed again.

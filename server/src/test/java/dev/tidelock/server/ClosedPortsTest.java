@@ -1,0 +1,96 @@
+package dev.tidelock.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.api.Undeploy;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A request that has fired gets its outcome, also when its port has gone since. */
+@Timeout(120)
+class ClosedPortsTest {
+    private static final String QUEUE = "import reo.fifo; %s(in, out) { fifo<8>(in, out) }";
+
+    @SuppressWarnings("NullAway.Init")
+    private static ThrowawayCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = ThrowawayCluster.start();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void repeatsAreAnsweredAfterAnUndeploy() {
+        // Large outcomes stay in their part, and small ones are packed.
+        for (String item : new String[] {"1", "\"" + "x".repeat(400_000) + "\""}) {
+            String name = "stopped" + item.length();
+            cluster.deploy(name, QUEUE.formatted(name));
+            Http.Answer put = put(name + "/in", 1, item);
+            Http.Answer take = take(name + "/out", 1);
+            assertThat(take.status()).isEqualTo(200);
+
+            cluster.admin().undeploy(new Undeploy(name, false));
+
+            assertThat(put(name + "/in", 1, item)).isEqualTo(put);
+            assertThat(take(name + "/out", 1)).isEqualTo(take);
+            assertThat(put(name + "/in", 1, "2").body()).contains("another value");
+            assertThat(put(name + "/in", 2, "2").status()).isEqualTo(404);
+            assertThat(take(name + "/out", 2).body()).contains("no connector named");
+            assertThat(call("done", name + "/out", "\"done\": 1").status()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void andAfterAChangeHasRemovedTheirPort() {
+        cluster.deploy("renamed", QUEUE.formatted("renamed"));
+        Http.Answer put = put("renamed/in", 1, "1");
+
+        cluster.deploy("renamed", QUEUE.formatted("renamed").replace("(in,", "(entry,"));
+
+        assertThat(put("renamed/in", 1, "1")).isEqualTo(put);
+        assertThat(put("renamed/in", 2, "2").body()).contains("has no port named 'in'");
+    }
+
+    @Test
+    void aStreamHearsWhatFiredBeforeItHearsThatThePortIsGone() throws InterruptedException {
+        cluster.deploy("streamed", QUEUE.formatted("streamed"));
+        put("streamed/in", 1, "1");
+        take("streamed/out", 1);
+        cluster.admin().undeploy(new Undeploy("streamed", false));
+
+        try (var stream = new RawStream(cluster.address(), "streamed/out", "tester")) {
+            stream.send(RawStream.takes(1, 2));
+            Response.Builder heard = Response.newBuilder();
+            while (!heard.hasError()) {
+                heard.mergeFrom(stream.next());
+            }
+
+            assertThat(heard.getCompletedList())
+                    .singleElement()
+                    .satisfies(run -> assertThat(run.getStepsCount()).isOne());
+            assertThat(heard.getError().getCode()).isEqualTo(Error.Code.NO_SUCH_PORT);
+        }
+    }
+
+    private static Http.Answer put(String port, int seq, String value) {
+        return call("put", port, "\"seq\": " + seq + ", \"value\": " + value);
+    }
+
+    private static Http.Answer take(String port, int seq) {
+        return call("take", port, "\"seq\": " + seq);
+    }
+
+    private static Http.Answer call(String method, String port, String fields) {
+        return new Http(cluster.http(0))
+                .post(method, "{\"port\": \"" + port + "\", \"client\": \"tester\", " + fields + "}");
+    }
+}
