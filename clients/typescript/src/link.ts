@@ -76,9 +76,6 @@ export class Link {
 
   constructor(servers: Servers, open: Open, listener: Listener) {
     this.#servers = servers;
-    if (open.client?.isWellFormed() === false) {
-      throw new TidelockError("BAD_REQUEST", "the client name has half of a surrogate pair");
-    }
     this.#open = { ...open, reconnects: true, generation: open.resume ? randomInt(2, 2 ** 48) : 0 };
     this.#listener = listener;
   }
@@ -132,6 +129,10 @@ export class Link {
 
   /** Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved. */
   askNext(): void {
+    if (this.#open.client?.isWellFormed() === false) {
+      this.#listener.end(new TidelockError("BAD_REQUEST", "the client name has half of a surrogate pair"));
+      return;
+    }
     if (this.#lostLeader !== "") {
       for (const address of this.#copies) {
         if (!this.#servers.isTroubled(address)) this.#ask(address);

@@ -104,6 +104,43 @@ class ForwardingTest {
     }
 
     @Test
+    void aWithdrawalOutlastsTheTimeoutOfItsRequest() throws Exception {
+        try (var _ = http.write(Http.rawPost("put", PUT.replace("}", ", 'timeoutMs': 3000}")))) {
+            expectPut(leader);
+        }
+        assertThat(leader.shard.next()).isEqualTo("detach");
+        expectWithdrawal(leader);
+        entry.follow(null);
+        Thread.sleep(4_000);
+
+        entry.follow(successor);
+
+        expectWithdrawal(successor);
+    }
+
+    @Test
+    void resumeReadsAgainIfADoneTakesItsPageAway() throws Exception {
+        CompletableFuture<Answer> answer = http.postLater("resume", "{'port': 'orders/in', 'client': 'c'}");
+        awaitHeard("open orders/in c");
+        leader.shard.answer(caller -> caller.opened(Operation.PUT, 2, 0));
+        awaitHeard("recall 1");
+        leader.shard.answer(caller -> {
+            caller.opened(Operation.PUT, 2, 1);
+            caller.rejected(1, Problem.GONE, "at or below done");
+        });
+
+        assertThat(answer.join())
+                .isEqualTo(new Answer(200, "{\"operation\":\"put\",\"nextSeq\":2,\"done\":1,\"kept\":[]}"));
+    }
+
+    private void awaitHeard(String wanted) throws InterruptedException {
+        String heard;
+        do {
+            heard = leader.shard.next();
+        } while (!heard.equals(wanted));
+    }
+
+    @Test
     void aForwarderThatStopsWithdrawsNothing() throws Exception {
         try (var _ = http.write(Http.rawPost("put", PUT))) {
             expectPut(leader);

@@ -66,6 +66,15 @@ class HttpRequestsTest {
             why     | null                                                       | 400 | must be a JSON object
             inspect | {'conector': 'orders'}                                     | 400 | did you mean 'connector'?
             inspect | {'connector': 'orders', 'limit': []}                       | 400 | 'limit' has the wrong form
+            inspect | {'connector': 'orders', 'limit': '5'}                      | 400 | 'limit' has the wrong form
+            inspect | {'connector': 7}                                           | 400 | must be a string
+            inspect | {'connector': 'a\\ud83d'}                                  | 400 | surrogate
+            undeploy| {'name': 'orders', 'force': 2}                             | 400 | 'force' has the wrong form
+            undeploy| {'name': 'orders', 'force': 'true'}                        | 400 | 'force' has the wrong form
+            undeploy| {'name': 'orders', 'force': false, 'force': true}          | 400 | Duplicate
+            recover | {'server': 's1', 'confirm': true}                          | 400 | 'shard'
+            recover | {'server': 's1', 'shard': null}                            | 400 | 'shard'
+            recover | {'server': 's1', 'shard': 1.9}                             | 400 | 'shard' has the wrong form
             """)
     void badRequestsAreExplained(String method, String body, int status, String message) {
         Answer answer = http.post(method, body);

@@ -1,5 +1,9 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+
 /** Requests that change which servers hold what. */
 public final class Membership {
     private Membership() {}
@@ -15,7 +19,12 @@ public final class Membership {
      *
      * @param confirm accept the risk; without it the request is refused, with a message that states the risk
      */
-    public record Recover(int shard, String server, boolean confirm) {}
+    public record Recover(
+            @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL)
+            int shard,
+
+            String server,
+            boolean confirm) {}
 
     /** What was done, in words. */
     public record Reply(String server, String message) {}

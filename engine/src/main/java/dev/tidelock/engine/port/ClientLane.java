@@ -195,6 +195,15 @@ public final class ClientLane extends Lane {
         }
     }
 
+    /** Runs the work now, or as soon as the ledger has every outcome that an earlier leader may have answered. */
+    void whenCaughtUp(Runnable work) {
+        if (port.recovering || position() < Math.min(inherited, cursor)) {
+            onceReleased.add(() -> whenCaughtUp(work));
+        } else {
+            work.run();
+        }
+    }
+
     void endSessions(Problem problem, String message) {
         List.copyOf(sessions).forEach(session -> session.fail(problem, message));
     }

@@ -45,6 +45,7 @@ public final class PortSession implements Session {
 
     private long ticket;
     private boolean announced;
+    private boolean catchingUp;
     private boolean detached;
     private long lowestSeq = Long.MAX_VALUE;
     private long highestSeq;
@@ -83,6 +84,10 @@ public final class PortSession implements Session {
         opened.join(this);
         if (opening.resume()) {
             opened.whenNotHeld(() -> announce(port));
+        } else if (opening.generation() == Opening.ANY_GENERATION) {
+            // A new session numbers its operations from what it is told.
+            catchingUp = true;
+            opened.whenCaughtUp(this::endCatchingUp);
         } else {
             announce(port);
         }
@@ -131,6 +136,7 @@ public final class PortSession implements Session {
 
     @Override
     public void recall(long seq) {
+        endCatchingUp();
         if (lane != null) {
             Admission.recall(lane.ledger, this, seq);
         }
@@ -237,6 +243,14 @@ public final class PortSession implements Session {
         });
     }
 
+    /** A session that asks before it has opened has numbers of its own, and waits no longer. */
+    private void endCatchingUp() {
+        if (catchingUp && lane != null) {
+            catchingUp = false;
+            announce(lane.port);
+        }
+    }
+
     private void announce(PortEnd port) {
         if (lane != null) {
             long nextSeq = lane.ledger.nextSeq();
@@ -251,6 +265,7 @@ public final class PortSession implements Session {
     }
 
     private void request(End.Kind kind, long seq, @Nullable Value value, long timeoutNanos) {
+        endCatchingUp();
         if (lane == null) {
             return;
         }

@@ -59,11 +59,15 @@ final class Request {
         return sessions;
     }
 
+    /** The session becomes the last to have asked, and the time starts afresh. */
     void add(PortSession session) {
+        expired = false;
+        if (sessions.contains(session)) {
+            removeIf(session::equals);
+        }
         if (sessions.isEmpty()) {
-            expired = false;
             sessions = session.alone;
-        } else if (!sessions.contains(session)) {
+        } else {
             sessions = new ArrayList<>(sessions);
             sessions.add(session);
         }

@@ -38,7 +38,17 @@ final class Timeouts {
     }
 
     void start(PortSession session, Request request, long timeoutNanos) {
-        request.keep(session, timeoutNanos, context.timers.after(timeoutNanos, () -> expire(session, request)));
+        request.keep(session, timeoutNanos, context.timers.after(timeoutNanos, () -> timeOut(session, request)));
+    }
+
+    /** Only the last asker's timeout refuses a request. An earlier asker hears of that only if it follows soon. */
+    private void timeOut(PortSession session, Request request) {
+        if (request.sessions().isEmpty() || request.sessions().getLast() == session) {
+            expire(session, request);
+        } else {
+            Runnable leave = () -> giveUp(session, request, "it has been repeated, and waits on there");
+            request.keep(session, 0, context.timers.after(GRACE_NANOS, leave));
+        }
     }
 
     /** Starts one timer for all the takes that a restored session asks for. */

@@ -71,7 +71,7 @@ public final class Waiting {
         if (requests.get(seq) == null) {
             put(seq, value == null ? session.plainTake : new Request(seq, value.fingerprint()));
         }
-        if (value != null || !requests.at(seq).sessions().contains(session)) {
+        if (!requests.at(seq).isShared() || !requests.at(seq).sessions().contains(session)) {
             Request request = own(seq);
             request.add(session);
             if (request.value == null && value != null) {

@@ -1,9 +1,18 @@
 package dev.tidelock.server.admin;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.NearNames;
@@ -11,6 +20,7 @@ import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.ports.JsonText;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +28,35 @@ import org.jspecify.annotations.Nullable;
 public final class AdminJson {
     private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
 
+    /** Nothing is converted from another type, since a guess could drop items. */
+    private static final ObjectMapper STRICT = JsonMapper.builder(
+                    Json.MAPPER.getFactory().copy())
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .addModule(new SimpleModule().addDeserializer(String.class, new Text()))
+            .build()
+            .setSubtypeResolver(Json.MAPPER.getSubtypeResolver());
+
+    private static final class Text extends JsonDeserializer<String> {
+        @Override
+        public String deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+                throw JsonMappingException.from(parser, "it must be a string");
+            }
+            if (!StandardCharsets.UTF_8.newEncoder().canEncode(parser.getText())) {
+                throw JsonMappingException.from(parser, "it has half of a surrogate pair");
+            }
+            return parser.getText();
+        }
+    }
+
     private AdminJson() {}
 
     public static <T extends Record> T read(ByteString json, Class<T> type) {
         try {
-            T request = Json.MAPPER
-                    .readerFor(type)
-                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readValue((json.isEmpty() ? EMPTY_OBJECT : json).newInput());
+            T request = STRICT.readerFor(type).readValue((json.isEmpty() ? EMPTY_OBJECT : json).newInput());
             requireFields(request);
             return request;
         } catch (UnrecognizedPropertyException e) {

@@ -2,6 +2,7 @@ package dev.tidelock.server.http;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Puts;
@@ -118,17 +119,26 @@ final class PortRoutes {
         }
 
         CompletableFuture<Reply> resume() {
-            return Cancellable.compose(carry(request(true)), response -> {
-                Opened opened = response.getOpened();
-                long first = Math.max(opened.getDone(), body.number("after", 0)) + 1;
-                long count = Math.min(KEPT_PER_PAGE, opened.getNextSeq() - first);
-                if (count <= 0) {
-                    return CompletableFuture.completedFuture(resumed(opened, Response.getDefaultInstance()));
-                }
-                var recall = Recall.newBuilder().setFirstSeq(first).setCount((int) count);
-                Call next = new Call(forwarder, body, pass, Receipt.now(), thread);
-                return Cancellable.map(next.carry(request(false).setRecall(recall)), kept -> resumed(opened, kept));
-            });
+            return Cancellable.compose(carry(request(true)), response -> later().page(response.getOpened()));
+        }
+
+        /** A `done` may take some of the page away before it is read. Then all is read again. */
+        private CompletableFuture<Reply> page(Opened opened) {
+            long first = Math.max(opened.getDone(), body.number("after", 0)) + 1;
+            long count = Math.min(KEPT_PER_PAGE, opened.getNextSeq() - first);
+            if (count <= 0) {
+                return CompletableFuture.completedFuture(resumed(opened, Response.getDefaultInstance()));
+            }
+            var recall = Recall.newBuilder().setFirstSeq(first).setCount((int) count);
+            return Cancellable.compose(
+                    carry(request(false).setRecall(recall)),
+                    kept -> kept.getNotCompletedList().stream().noneMatch(NotCompleted::hasRejected)
+                            ? CompletableFuture.completedFuture(resumed(opened, kept))
+                            : later().page(kept.getOpened()));
+        }
+
+        private Call later() {
+            return new Call(forwarder, body, pass, Receipt.now(), thread);
         }
 
         private CompletableFuture<Reply> operate(Request.Builder request) {

@@ -151,7 +151,8 @@ final class Errand {
                 noteUnanswered();
             }
             failed(error);
-        } else if (response.getNotCompletedCount() == 1
+        } else if (commission.hasOperation()
+                && response.getNotCompletedCount() == 1
                 && response.getNotCompleted(0).hasRejected()) {
             failed(Failure.exception(response.getNotCompleted(0).getRejected()));
         } else {
@@ -195,7 +196,7 @@ final class Errand {
                 result.completeExceptionally(error);
             }
             // These say that nothing was done, which an earlier try may have made untrue.
-            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN ->
+            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN, GONE ->
                 result.completeExceptionally(mayHaveHappened ? Failure.UNAVAILABLE.because(error.getMessage()) : error);
             default -> result.completeExceptionally(error);
         }

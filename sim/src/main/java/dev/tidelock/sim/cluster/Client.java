@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
@@ -37,6 +38,11 @@ final class Client {
     private final List<Connection> connections = new ArrayList<>();
     private String name;
     private int life;
+    /** The one that it has heard of, or that it is trying to begin. */
+    private long generation = Opening.ANY_GENERATION;
+    /** Those in which it had opened before it last died. */
+    private final List<Long> pastGenerations = new ArrayList<>();
+
     private long nextSeq = 1;
     private long highestSettled;
     private long doneSent;
@@ -124,8 +130,12 @@ final class Client {
 
     /** Dies without closing its connections, and comes back to ask where it stands. */
     void die() {
+        if (!resuming && generation != Opening.ANY_GENERATION) {
+            pastGenerations.add(generation);
+        }
         resuming = true;
         endLife();
+        generation = Opening.FIRST_GENERATION + life;
     }
 
     /** Has the shard erase it, whatever is still open, and goes on under a new name. */
@@ -135,6 +145,8 @@ final class Client {
             main.forget();
             endLife();
             name = world.newClientName();
+            generation = Opening.ANY_GENERATION;
+            pastGenerations.clear();
             unsettled.clear();
             items.clear();
             nextSeq = 1;
@@ -166,7 +178,14 @@ final class Client {
         }
     }
 
-    void opened(Connection connection, long shardNextSeq, long shardDone) {
+    void opened(Connection connection, long shardGeneration, long shardNextSeq, long shardDone) {
+        checkState(
+                generation == Opening.ANY_GENERATION || generation == shardGeneration,
+                "%s opened in generation %s, not %s",
+                name,
+                shardGeneration,
+                generation);
+        generation = shardGeneration;
         checkState(
                 connection.doneSavedBefore <= shardDone && shardDone <= doneSent && shardNextSeq <= nextSeq,
                 "%s, whose done is between %s and %s, opened at done %s and next seq %s",
@@ -179,6 +198,7 @@ final class Client {
             checkState(shardNextSeq > highestSettled, "%s resumed at %s, which was answered", name, shardNextSeq);
             world.count("client resumes");
             resuming = false;
+            pastGenerations.forEach(past -> Ghost.haunt(this, past));
             // Outcomes that are kept must be read again as they were, and a seq that is free may take another value.
             LongStream.range(Math.max(shardDone, doneSent) + 1, shardNextSeq).forEach(unsettled::add);
             unsettled.tailSet(shardNextSeq).forEach(this::drawItem);
@@ -224,7 +244,7 @@ final class Client {
 
     private Optional<Connection> open() {
         return world.shardOf(port.name()).someLeader().map(leader -> {
-            Connection connection = new Connection(this, leader, resuming, doneSaved);
+            Connection connection = new Connection(this, leader, new Opening(resuming, generation), doneSaved);
             connections.add(connection);
             if (!resuming) {
                 unsettled.forEach(seq -> send(connection, seq));

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
@@ -45,10 +46,11 @@ final class Connection implements Caller {
     private final List<Conflict> conflictsSent = new ArrayList<>();
 
     private @Nullable Session session;
+    private long generation;
     private boolean closed;
     private long endedNanos = Long.MAX_VALUE;
 
-    Connection(Client client, Leadership leader, boolean resume, long doneSavedBefore) {
+    Connection(Client client, Leadership leader, Opening opening, long doneSavedBefore) {
         this.doneSavedBefore = doneSavedBefore;
         this.client = client;
         this.world = client.world;
@@ -59,10 +61,10 @@ final class Connection implements Caller {
         this.in = new Pipe(world.clock, client.random, Clock.MILLISECOND);
         leader.onEnd(() -> hear(() -> client.drop(this, 0)));
         sendInThisLife(engine -> {
-            if (resume) {
+            if (opening.resume()) {
                 world.vigil.givenUp(name);
             }
-            session = engine.open(World.NAME, client.port.name(), name, resume, this);
+            session = engine.open(World.NAME, client.port.name(), name, opening, this);
         });
     }
 
@@ -152,9 +154,14 @@ final class Connection implements Caller {
     }
 
     @Override
+    public void joined(long current) {
+        generation = current;
+    }
+
+    @Override
     public void opened(Operation operation, long nextSeq, long done) {
         checkState(operation == client.port.operation(), "%s opened as %s", client.port, operation);
-        hear(() -> client.opened(this, nextSeq, done));
+        hear(() -> client.opened(this, generation, nextSeq, done));
     }
 
     @Override
@@ -195,17 +202,12 @@ final class Connection implements Caller {
         hear(() -> client.doneSaved(seq));
     }
 
-    /** An attempt to resume that was given up may arrive after the next one, and supersede it. */
+    /** A client never ends its own session, however late its earlier attempts to resume arrive. */
     @Override
     public void failed(Problem problem, String message) {
         endedNanos = Math.min(endedNanos, world.clock.nanos());
         hear(() -> {
-            checkState(
-                    problem == Problem.NO_SUCH_PORT || problem == Problem.SUPERSEDED,
-                    "%s was told %s: %s",
-                    name,
-                    problem,
-                    message);
+            checkState(problem == Problem.NO_SUCH_PORT, "%s was told %s: %s", name, problem, message);
             client.drop(this, 0);
         });
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,23 @@ class OutcomesTest {
         cluster.run(200);
         assertThat(again.hears()).containsExactly("opened at 2 after done 0", "1 refused", "2 completed");
         assertThat(out.taken).containsExactly(TWO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTimeoutRunsFromTheLastArrival(boolean onSameSession) {
+        Lockstep cluster = new Lockstep("(in, out) { lossy(in, out) }", "");
+        Service first = cluster.open("out", "reader");
+        Service repeat = onSameSession ? first : cluster.open("out", "reader");
+        first.session.take(1, 100 * Clock.MILLISECOND);
+        cluster.run(50);
+        repeat.session.take(1, 30_000 * Clock.MILLISECOND);
+        cluster.run(1000);
+
+        cluster.open("in").put(ONE);
+
+        assertThat(repeat.hears()).containsExactly("1 completed");
+        assertThat(first.hears()).isEqualTo(onSameSession ? List.of() : List.of("1 unknown"));
     }
 
     @ParameterizedTest

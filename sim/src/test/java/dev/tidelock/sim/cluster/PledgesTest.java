@@ -38,6 +38,17 @@ class PledgesTest {
     }
 
     @Test
+    void aSessionThatDoesNotResumeIsNotToldOfASeqThatWasAnswered() {
+        stepWithStalledParticipants();
+        cluster.elect(WRITER);
+
+        Service writer = cluster.open("a", "writer");
+        cluster.run(200);
+
+        assertThat(writer.hears()).containsExactly("opened at 3 after done 0");
+    }
+
+    @Test
     void aRepeatWithAnotherValueIsAConflictOnceTheStepIsRecalled() {
         stepWithStalledParticipants();
         cluster.elect(WRITER);

@@ -30,6 +30,7 @@ class SimulationTest {
                         "move is called off",
                         "move is called off too late",
                         "redeploy",
+                        "replaced client is kept out",
                         "saved request is served",
                         "thaw")
                 .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());

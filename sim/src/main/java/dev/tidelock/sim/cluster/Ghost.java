@@ -1,0 +1,62 @@
+package dev.tidelock.sim.cluster;
+
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** An earlier life of a client, which had only hung. It tries to come back, and must not be let in. */
+final class Ghost implements Caller {
+    private static final long LONGEST_SLEEP_NANOS = 2_000 * Clock.MILLISECOND;
+
+    private final World world;
+    private final String name;
+
+    private Ghost(World world, String name) {
+        this.world = world;
+        this.name = name;
+    }
+
+    /** The client has resumed since that generation. Later the ghost reconnects in it, or its own resume arrives again. */
+    static void haunt(Client client, long generation) {
+        World world = client.world;
+        String port = client.port.name();
+        var ghost = new Ghost(world, client.name());
+        var opening = new Opening(generation != Opening.FIRST_GENERATION && client.random.nextBoolean(), generation);
+        world.clock.after(
+                client.random.nextLong(LONGEST_SLEEP_NANOS),
+                () -> world.shardOf(port)
+                        .someLeader()
+                        .ifPresent(leader ->
+                                leader.input(engine -> engine.open(World.NAME, port, ghost.name, opening, ghost))));
+    }
+
+    @Override
+    public void failed(Problem problem, String message) {
+        if (problem != Problem.NO_SUCH_PORT) {
+            world.count("replaced client is kept out");
+        }
+    }
+
+    @Override
+    public void opened(Operation operation, long nextSeq, long done) {
+        throw new IllegalStateException("an earlier life of " + name + " has opened again");
+    }
+
+    @Override
+    public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {}
+
+    @Override
+    public void refused(long seq, String reason) {}
+
+    @Override
+    public void unknown(long seq, String reason) {}
+
+    @Override
+    public void rejected(long seq, Problem problem, String message) {}
+
+    @Override
+    public void doneSaved(long seq) {}
+}
