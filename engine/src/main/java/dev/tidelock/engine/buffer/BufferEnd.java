@@ -10,6 +10,7 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
@@ -26,6 +27,9 @@ public final class BufferEnd extends OwnEnd {
     /** Long enough for the other end's offer to reach a coordinator elsewhere, and for a prepare to come back. */
     private static final long BREAK_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+    /** How long it waits for a coordinator that it has had to refuse, whose request may have gone meanwhile. */
+    private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     public final Buffer buffer;
     final Lane lane;
 
@@ -39,6 +43,9 @@ public final class BufferEnd extends OwnEnd {
 
     /** For the writing half of a split buffer: the reading half has places for the items below this index. */
     long credit;
+
+    /** Runs while this end is no reason, since that has kept a round from the other. */
+    private Timers.@Nullable Timer yielding;
 
     /** Only for a large buffer that rounds fill. */
     private @Nullable Turnover turnover;
@@ -96,6 +103,7 @@ public final class BufferEnd extends OwnEnd {
         return twin != null
                 && twin.uses == 0
                 && twin.reserved == 0
+                && yielding == null
                 && reasonRounds < REASON_ROUNDS_IN_A_ROW
                 && !(kind() == End.Kind.PUSH && isOverLimit());
     }
@@ -152,6 +160,23 @@ public final class BufferEnd extends OwnEnd {
         }
     }
 
+    /** A distant coordinator's prepare comes after any fixed break, so the next break lasts until it is back. */
+    @Override
+    public void needRefused() {
+        if (twin != null && twin.reasons > 0 && twin.yielding == null) {
+            twin.yielding = region.context.timers.after(RETURN_NANOS, twin::stopYielding);
+            twin.changed();
+        }
+    }
+
+    private void stopYielding() {
+        if (yielding != null) {
+            yielding.cancel();
+            yielding = null;
+            changed();
+        }
+    }
+
     @Override
     public void holdsChanged() {
         super.holdsChanged();
@@ -165,6 +190,7 @@ public final class BufferEnd extends OwnEnd {
         weigh();
         super.applied(use, effect, durable);
         if (twin != null) {
+            twin.stopYielding();
             twin.lane.refresh();
             if (kind() == End.Kind.POP) {
                 twin.noteFreed(1);

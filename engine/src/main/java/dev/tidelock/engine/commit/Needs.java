@@ -35,6 +35,7 @@ final class Needs {
         OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());
         Hold hold = end.admits(chain) && followsLastHolder(end, need) ? hold(end, need) : null;
         if (hold == null) {
+            end.needRefused();
             end.contentUnreported = true;
             region.report(end);
         }

@@ -45,6 +45,11 @@ public abstract class Lane {
     /** A source's item, from the position up to the limit. */
     public abstract Value item(long index);
 
+    /** How long its first free position will go on waiting. */
+    public long nanosLeft() {
+        return Long.MAX_VALUE;
+    }
+
     public boolean isFree() {
         return free > 0;
     }
@@ -82,6 +87,13 @@ public abstract class Lane {
         }
     }
 
+    /** It goes behind the others, though it has not been served. */
+    protected void giveWay() {
+        end.unlist(this);
+        end.list(this);
+        end.changed();
+    }
+
     /** A step uses {@code index}, and the lane goes behind the others. */
     void advancePast(long index) {
         sinceBeforeHolds = isHeld() ? sinceBeforeHolds : since;
@@ -103,6 +115,7 @@ public abstract class Lane {
         if (wasHeld && isFree()) {
             end.unlist(this);
             end.list(this, sinceBeforeHolds);
+            ageUnreported = true;
         }
     }
 

@@ -137,6 +137,14 @@ public abstract class LiveEnd {
         return uses + reasons > 0;
     }
 
+    /**
+     * Whether the rounds that use the end allow it to be a reason. A step may rely on the puts that they leave, and then
+     * follows them. Otherwise a steady stream of puts would keep the port uncertain for ever.
+     */
+    protected boolean isSettledEnough() {
+        return uses == 0 || kind() == End.Kind.PUT;
+    }
+
     public boolean admits(Chain chain) {
         Chain holder = knownOwner();
         return (holder == null || holder.equals(chain)) && !isBlocked();

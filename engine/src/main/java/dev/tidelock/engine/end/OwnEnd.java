@@ -48,13 +48,16 @@ public abstract class OwnEnd extends LiveEnd {
 
     @Override
     public boolean isCertain() {
-        return uses == 0 && reserved == 0 && isKnown();
+        return isSettledEnough() && reserved == 0 && isKnown();
     }
 
     /** Whether the end is truly as it looks, and will stay so for a step that relies on it. */
     protected boolean isKnown() {
         return true;
     }
+
+    /** A round has needed the end, and could not have it. */
+    public void needRefused() {}
 
     /** Whether the end holds as many bytes as it may. */
     public boolean isOverLimit() {

@@ -41,7 +41,12 @@ public final class VoteTiming {
     }
 
     public boolean isLate(long ageNanos) {
-        return ageNanos > (hasVoted ? PATIENCE_NANOS + 2 * usualNanos : FIRST_PATIENCE_NANOS);
+        return ageNanos > lateNanos();
+    }
+
+    /** How long a vote may take without being late. */
+    public long lateNanos() {
+        return hasVoted ? PATIENCE_NANOS + 2 * usualNanos : FIRST_PATIENCE_NANOS;
     }
 
     /** Whether the fragment owes a vote on an overdue round. It is left out of new steps meanwhile. */

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import com.google.common.math.LongMath;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -9,6 +10,7 @@ import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Ring;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
@@ -104,7 +106,7 @@ final class MirrorEnd extends LiveEnd {
 
     @Override
     public boolean isCertain() {
-        return certain && uses == 0;
+        return certain && isSettledEnough();
     }
 
     @Override
@@ -117,6 +119,8 @@ final class MirrorEnd extends LiveEnd {
         private final Ring<Value> items;
 
         private long limit;
+        private long expiresNanos = Long.MAX_VALUE;
+        private Timers.@Nullable Timer expiry;
 
         MirrorLane(int id, long position) {
             super(MirrorEnd.this, id);
@@ -139,6 +143,30 @@ final class MirrorEnd extends LiveEnd {
             if (offer.getWaitedNanos() > 0) {
                 backdate(offer.getWaitedNanos());
             }
+            expiresNanos = offer.hasNanosLeft()
+                    ? LongMath.saturatedAdd(region.context.nowNanos, offer.getNanosLeft())
+                    : Long.MAX_VALUE;
+            watchExpiry();
+        }
+
+        /** The oldest request is the next to expire, so rounds that always chose it might never find it there. */
+        private void watchExpiry() {
+            if (expiry != null) {
+                expiry.cancel();
+                expiry = null;
+            }
+            if (expiresNanos != Long.MAX_VALUE && isFree()) {
+                expiry = region.context.timers.after(Math.max(0, nanosLeft() - piece.votes.lateNanos()), () -> {
+                    if (isFree()) {
+                        giveWay();
+                    }
+                });
+            }
+        }
+
+        @Override
+        public long nanosLeft() {
+            return expiresNanos == Long.MAX_VALUE ? expiresNanos : Math.max(0, expiresNanos - region.context.nowNanos);
         }
 
         /** A lane that was dropped meanwhile must not be heard of again, since another may have its id. */

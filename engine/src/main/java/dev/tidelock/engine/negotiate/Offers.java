@@ -210,7 +210,9 @@ final class Offers {
                 offerBytes += content.size();
             }
         }
-        end.unreportedLanes.sort(Comparator.comparingLong(lane -> lane.since));
+        // A mirror's lane that has run out goes first, since its successor has the same id and may be older.
+        end.unreportedLanes.sort(Comparator.<Lane, Boolean>comparing(lane -> lane.limit() > lane.position())
+                .thenComparingLong(lane -> lane.since));
         end.unreportedLanes.forEach(lane -> offer.addLanes(describe(lane)));
         offerBytes += BYTES_PER_ENTRY * (1L + end.unreportedLanes.size());
         return offer;
@@ -226,6 +228,10 @@ final class Offers {
             hurry(Urgency.NOW);
         }
         lane.ageUnreported = false;
+        long nanosLeft = lane.nanosLeft();
+        if (nanosLeft != Long.MAX_VALUE) {
+            offer.setNanosLeft(nanosLeft);
+        }
         if (!lane.end.kind().source()) {
             long known = Math.clamp(lane.offered, position, limit);
             if (limit < lane.offered) {

@@ -32,7 +32,6 @@ public final class ClientLane extends Lane {
     public final Chore sweep;
 
     private final @Nullable DurableWaiting durable;
-    private final long firstSeq;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
@@ -56,7 +55,6 @@ public final class ClientLane extends Lane {
         this.kept = new KeptOutcomes(this);
         this.sweep = new Chore(part.context.sweeping::add, this::sweep);
         this.cursor = ledger.nextSeq();
-        this.firstSeq = cursor;
         this.durable = saves ? new DurableWaiting(this) : null;
         kept.weigh();
     }
@@ -109,6 +107,12 @@ public final class ClientLane extends Lane {
     }
 
     @Override
+    public long nanosLeft() {
+        Request request = waiting.get(cursor);
+        return request == null ? Long.MAX_VALUE : request.nanosLeft(part.context.nowNanos);
+    }
+
+    @Override
     public void refresh() {
         super.refresh();
         reviewDoubts();
@@ -141,7 +145,7 @@ public final class ClientLane extends Lane {
 
     /** It waits for the turn, in which the time is known. */
     void restorePlace(long seq, long waitedNanos) {
-        if (seq == firstSeq) {
+        if (seq == position()) {
             part.context.timers.after(0, () -> {
                 if (cursor == seq) {
                     backdate(waitedNanos);
@@ -291,8 +295,7 @@ public final class ClientLane extends Lane {
     private void reviewDoubts() {
         if (interrupted != (waiting.count() > arrived() && !sessions.isEmpty())) {
             interrupted = !interrupted;
-            port.lanesInterrupted += interrupted ? 1 : -1;
-            port.changed();
+            port.gaps.count(interrupted);
         }
         if (heldBack != (kept.isOverLimit() && arrived() > 0)) {
             heldBack = !heldBack;

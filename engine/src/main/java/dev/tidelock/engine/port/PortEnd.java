@@ -30,8 +30,7 @@ public final class PortEnd extends OwnEnd {
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
 
-    /** Lanes of connected clients in which a later operation shows that an earlier one is on its way. */
-    int lanesInterrupted;
+    final Gaps gaps = new Gaps(this);
 
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
@@ -99,7 +98,7 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     protected boolean isKnown() {
-        return !isOverLimit() && lanesInterrupted == 0;
+        return !isOverLimit() && !gaps.areAwaited();
     }
 
     @Override

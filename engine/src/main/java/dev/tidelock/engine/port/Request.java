@@ -91,6 +91,15 @@ final class Request {
         return Session.NO_TIMEOUT;
     }
 
+    /** Until the first of its timeouts passes. */
+    long nanosLeft(long nowNanos) {
+        long least = Long.MAX_VALUE;
+        for (Timeout timeout : timeouts) {
+            least = Math.min(least, timeout.timer().nanosLeft(nowNanos));
+        }
+        return least;
+    }
+
     /** The session asks no longer, and nor do detached ones that asked before it. */
     void remove(PortSession session) {
         List<PortSession> earlier = sessions.subList(0, Math.max(0, sessions.indexOf(session)));

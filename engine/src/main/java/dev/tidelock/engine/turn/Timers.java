@@ -16,12 +16,18 @@ public final class Timers {
         /** The delay, and once started the time. */
         private long nanos;
 
+        private boolean isStarted;
+
         /** Null once it has run or is cancelled. */
         private @Nullable Runnable work;
 
         private Timer(long delayNanos, Runnable work) {
             this.nanos = delayNanos;
             this.work = work;
+        }
+
+        public long nanosLeft(long nowNanos) {
+            return isStarted ? Math.max(0, nanos - nowNanos) : nanos;
         }
 
         public void cancel() {
@@ -54,6 +60,7 @@ public final class Timers {
     public void start(long nowNanos) {
         for (Timer timer : unstarted) {
             timer.nanos += nowNanos;
+            timer.isStarted = true;
             started.add(timer);
         }
         unstarted.clear();

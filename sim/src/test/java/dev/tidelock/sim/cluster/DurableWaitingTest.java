@@ -178,6 +178,13 @@ class DurableWaitingTest {
     }
 
     @Test
+    void oneInThoseOfAClientThatIsThereHoldsThemForTwoSeconds() {
+        cluster.open("out", "reader").session.take(2, 100 * SECOND);
+        cluster.run(2000);
+        assertThat(takeWaits()).isFalse();
+    }
+
+    @Test
     void aPortWithNoReasonLogsNothingAndForgetsADetachedRequest() {
         cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=0");
         Service reader = cluster.open("out", "reader");

@@ -126,6 +126,26 @@ class FairnessTest {
     }
 
     @Test
+    void aRepeatKeepsItsPlaceThoughItsClientHasBeenServedBefore() {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
+        Service reader = cluster.open("out");
+        Service older = cluster.open("in", "older");
+        older.put(Service.item(1));
+        reader.take();
+        cluster.run(2000);
+        cluster.open("in", "younger").put(Service.item(3));
+        cluster.run(10);
+
+        older.put(Service.item(2));
+        older.session.waited(2, 1000 * Clock.MILLISECOND);
+        cluster.run(10);
+        reader.take();
+        cluster.run(10);
+
+        assertThat(reader.taken).containsExactly(Service.item(1), Service.item(2));
+    }
+
+    @Test
     void aWriterWhoseVoteCameTooLateKeepsItsPlace() {
         Lockstep cluster = new Lockstep(MERGE, "a=1 b=2 c=3 m=0 out=0");
         List<Service> writers = Stream.of("a", "b", "c").map(cluster::open).toList();

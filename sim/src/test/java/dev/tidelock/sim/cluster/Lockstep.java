@@ -39,6 +39,8 @@ final class Lockstep {
     private int largestFrameBytes;
     private long largestBurstBytes;
 
+    private record Posted(Turn.Frame frame, long dueMillis) {}
+
     /** One engine. */
     final class Host {
         final Engine engine;
@@ -49,6 +51,9 @@ final class Lockstep {
 
         /** Its frames are kept back. */
         boolean delayed;
+
+        /** How many ticks its frames take, beyond the usual one. */
+        int distance;
 
         /** How far the processor's clock moves each time that it is read. */
         long nanosPerReading;
@@ -62,7 +67,7 @@ final class Lockstep {
                 () -> millis * Clock.MILLISECOND, () -> nanosPerReading, Machine.NONE.turnNanos(), jobs::add);
         private final int shard;
         private final ShardState log;
-        private final Deque<Turn.Frame> outbox = new ArrayDeque<>();
+        private final Deque<Posted> outbox = new ArrayDeque<>();
         private final Deque<Turn> uncommitted = new ArrayDeque<>();
         private boolean deposed;
 
@@ -96,7 +101,7 @@ final class Lockstep {
             if (turn.record() != null) {
                 uncommitted.add(turn);
             }
-            outbox.addAll(turn.frames());
+            turn.frames().forEach(frame -> outbox.add(new Posted(frame, millis + distance)));
             largestBurstBytes = Math.max(
                     largestBurstBytes,
                     turn.frames().stream()
@@ -105,8 +110,8 @@ final class Lockstep {
         }
 
         private void send() {
-            while (!delayed && !outbox.isEmpty()) {
-                Turn.Frame frame = outbox.remove();
+            while (!delayed && !outbox.isEmpty() && outbox.element().dueMillis() <= millis) {
+                Turn.Frame frame = outbox.remove().frame();
                 largestFrameBytes = Math.max(largestFrameBytes, frame.bytes().size());
                 host(frame.shard()).machine.heard(shard);
                 host(frame.shard()).engine.receive(frame.bytes());
@@ -158,6 +163,12 @@ final class Lockstep {
 
     Host host(int shard) {
         return requireNonNull(hosts.get(shard));
+    }
+
+    /** Puts all shards so far apart, and lets what is on its way arrive. */
+    void spread(int roundTripMillis) {
+        hosts.values().forEach(host -> host.distance = roundTripMillis / 2);
+        run(roundTripMillis);
     }
 
     Host hostOf(String port) {

@@ -57,6 +57,18 @@ final class Service implements Caller {
         }
     }
 
+    /** Sends a request with a timeout, unless one is open. */
+    void poll(long timeoutMillis) {
+        if (operation != null && sent == settled) {
+            session.done(settled);
+            if (operation == Operation.PUT) {
+                session.put(++sent, item(0), timeoutMillis * Clock.MILLISECOND);
+            } else {
+                session.take(++sent, timeoutMillis * Clock.MILLISECOND);
+            }
+        }
+    }
+
     int completions() {
         return completedMillis.size();
     }
