@@ -14,10 +14,13 @@ died, and again at each start.
 the nearest first. Each item arrives before the next sets out, so a few mebibytes empty every chain. A `Turnstile` lets eight regions of a part search
 aside at once, and a region that waits keeps no earlier step.
 
-**Cost.** On a shard that is this full, a connector moves at most about 500 items a second from buffer to buffer. A ninth costly search of one
+The same branches cut between shards had two more such ways. A `RoundLoad` bounds the values in a part's undecided rounds, and offers of a shared item share
+its bytes at the shard that gets them.
+
+**Cost.** A part has 16 MiB in rounds at most. On a shard that is this full, a connector moves at most about 500 items a second from buffer to buffer. A ninth costly search of one
 connector on one shard waits for one of the eight. A step that needs more copies at once than the shard can hold waits until there is room.
 
-**Tests.** `MemoryTest`: the three cases of `fanOfCopies`. `FairTurnsTest`: `onlyAFewRegions…` and `anOutdatedStepKeeps…`. A folder that 0.2.0 left in the loop starts,
+**Tests.** `MemoryTest`: the cases of `fanOfCopies`, and `manyCutRegions…`. `WireTest`. `FairTurnsTest`: `onlyAFewRegions…` and `anOutdatedStepKeeps…`. A folder that 0.2.0 left in the loop starts,
 and the neighbour's item is taken.
 
 **Wrong guesses.** With the first cause mended the simulator passed and the script still failed. Dropping outdated steps did not help either: it was

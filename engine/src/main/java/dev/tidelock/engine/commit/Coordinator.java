@@ -60,6 +60,7 @@ public final class Coordinator {
 
     private final Chore closeRounds;
     private final Chore watch;
+    private final Runnable goOn;
     private boolean mayDecide;
 
     /** It is spacing out its rounds, and so will probably send the next one within a few milliseconds. */
@@ -73,6 +74,7 @@ public final class Coordinator {
         this.region = region;
         this.topology = topology;
         this.relay = relay;
+        this.goOn = region::schedule;
         this.decisions = new Decisions(region, topology, relay, () -> pausing);
         this.earlyVotes = new EarlyVotes(region, relay);
         this.context = region.context;
@@ -84,7 +86,8 @@ public final class Coordinator {
         return !pausing
                 && stepsInFlight < STEPS_IN_FLIGHT
                 && holdsInFlight < HOLDS_IN_FLIGHT
-                && bytesInFlight < BYTES_IN_FLIGHT;
+                && bytesInFlight < BYTES_IN_FLIGHT
+                && (!region.coordinatesOthers() || region.part.rounds.hasRoom(goOn));
     }
 
     /**
@@ -108,6 +111,7 @@ public final class Coordinator {
 
     public void addStep(Round round, List<Hold> holds) {
         bytesInFlight -= round.bytes;
+        long heldBefore = round.heldBytes();
         for (Hold hold : holds) {
             LiveEnd end = hold.end();
             if (end.isHeld() && end.lastRound != round.id.number()) {
@@ -116,6 +120,7 @@ public final class Coordinator {
         }
         round.add(holds);
         bytesInFlight += round.bytes;
+        region.part.rounds.add(round.heldBytes() - heldBefore);
         round.steps++;
         stepsInFlight++;
         holdsInFlight += holds.size();
@@ -234,6 +239,7 @@ public final class Coordinator {
         round.yetToVote.forEach(piece -> stopWaitingFor(round, piece));
         stepsInFlight -= round.steps;
         holdsInFlight -= round.holds.size();
+        region.part.rounds.add(-round.heldBytes());
         bytesInFlight -= round.bytes;
         releaseRoom(round);
         if (round.endLease(context.nowNanos)) {

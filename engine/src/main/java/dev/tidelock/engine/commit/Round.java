@@ -93,6 +93,11 @@ public final class Round {
         return expectedRoom.entrySet().stream().anyMatch(need -> need.getKey().free < need.getValue());
     }
 
+    /** Of the values for other shards' ends and for this one's. */
+    long heldBytes() {
+        return bytes + ownBytes;
+    }
+
     boolean isCutShort() {
         return prefix < steps;
     }

@@ -1,5 +1,8 @@
 package dev.tidelock.engine.link;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.model.Value;
@@ -7,17 +10,31 @@ import java.util.List;
 
 /** Converts between the engine's types and those of its messages. */
 public final class Wire {
+    private static final Interner<ByteString> SHARED_BYTES = Interners.newWeakInterner();
+
     private Wire() {}
 
     public static Messages.Item item(Value value) {
         return Messages.Item.newBuilder()
                 .setData(value.bytes())
                 .setOpaque(value.opaque())
+                .setShared(value.isShared())
                 .build();
     }
 
     public static Value value(Messages.Item item) {
         return Value.copyOf(item.getData(), item.getOpaque());
+    }
+
+    /** What an offer holds is counted only by its sender, and a shared value once. So all offers of one share their bytes here. */
+    public static Value offeredValue(Messages.Item item) {
+        Value copy = value(item);
+        if (!item.getShared()) {
+            return copy;
+        }
+        Value shared = new Value(SHARED_BYTES.intern(copy.bytes()), copy.opaque());
+        shared.markShared();
+        return shared;
     }
 
     public static List<Messages.Need> needs(Messages.Share share) {

@@ -53,7 +53,7 @@ final class MirrorEnd extends LiveEnd {
             busyTicket = region.context.ticket();
         }
         if (offer.getContentChanged()) {
-            content = offer.hasContent() ? Wire.value(offer.getContent()) : null;
+            content = offer.hasContent() ? Wire.offeredValue(offer.getContent()) : null;
             contentUnreported = true;
         }
         for (Messages.LaneOffer laneOffer : offer.getLanesList()) {
@@ -135,7 +135,7 @@ final class MirrorEnd extends LiveEnd {
             offered = Math.min(offered, index);
             for (Messages.Item item : offer.getItemsList()) {
                 if (index >= items.start()) {
-                    items.set(index, Wire.value(item));
+                    items.set(index, Wire.offeredValue(item));
                 }
                 index++;
             }

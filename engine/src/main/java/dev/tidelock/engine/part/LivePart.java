@@ -37,6 +37,7 @@ public final class LivePart {
 
     public final Firing.Queue firing;
     public final Turnstile searchesAside = new Turnstile(SEARCHES_ASIDE);
+    public final RoundLoad rounds = new RoundLoad();
     public final Budget budget;
     public final Budget.Account account;
     public final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);

@@ -176,6 +176,25 @@ class MemoryTest {
     }
 
     @Test
+    void manyCutRegionsHoldOnlyAFewCopiesInRounds() {
+        String placement = IntStream.rangeClosed(1, 50)
+                .mapToObj(index -> "a[%1$d]=0 out[%1$d]=1".formatted(index))
+                .collect(joining(" ", "in=0 ", ""));
+        Lockstep cluster =
+                new Lockstep("(in, out[1..50]) { for i = 1..50 { fifo1(in, a[i]) sync(a[i], out[i]) } }", placement);
+        List<Service> readers = each(50, index -> cluster.open("out[" + index + "]"));
+        readers.forEach(Service::take);
+        cluster.run(50);
+        cluster.host(1).stalled = true;
+        cluster.open("in").put(bytes(MEBIBYTE));
+        cluster.run(40);
+        assertThat(cluster.count("rounds")).isBetween(1L, 16L);
+
+        cluster.host(1).stalled = false;
+        cluster.runUntil(2000, () -> completions(readers) == 50);
+    }
+
+    @Test
     void aReaderThatOnlyPollsGetsItsCopy() {
         Lockstep cluster = fanOfCopies(3);
         Service reader = cluster.open("out[60]");
