@@ -27,8 +27,11 @@ final class Fates {
 
     private final Succession succession;
     private final ToLongFunction<Holder> counts;
+    private final boolean approved;
 
-    Fates(Succession succession, ToLongFunction<Holder> counts, Set<String> strandedBefore) {
+    /** @param approved whether the change can no longer be refused, so that items go to any heir that has room */
+    Fates(Succession succession, ToLongFunction<Holder> counts, Set<String> strandedBefore, boolean approved) {
+        this.approved = approved;
         this.succession = succession;
         this.counts = counts;
         Map<Integer, List<Match>> circuits = new TreeMap<>();
@@ -47,7 +50,7 @@ final class Fates {
         }
         Set<Integer> turnedBack = new HashSet<>();
         circuits.forEach((circuit, places) -> {
-            if (judgeTokens(circuit, places)) {
+            if (judgeTokens(circuit, places) && !approved) {
                 turnedBack.add(circuit);
             }
         });
@@ -60,7 +63,8 @@ final class Fates {
 
     private void judgeItems(Match match) {
         Holder heir = match.heir();
-        boolean reseeded = heir != null
+        boolean reseeded = !approved
+                && heir != null
                 && heir.kind() == End.Kind.POP
                 && heir.initial() != match.before().initial();
         if (count(match) == 0) {
@@ -76,7 +80,7 @@ final class Fates {
             losses.add(holds + ", and " + match.remark());
         } else if (!fits(match)) {
             losses.add(holds + ", more than its new capacity");
-        } else if (match.objection() != null) {
+        } else if (match.objection() != null && !approved) {
             losses.add(holds + ", and " + match.objection());
         } else if (reseeded) {
             losses.add(holds + ", and would start with " + Inheritance.items(heir.initial()) + " in place of "

@@ -62,12 +62,19 @@ final class Inheritance {
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
+        this(stocks, layout, before, after, Approval.CURRENT);
+    }
+
+    Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after, Approval approval) {
         stocks.forEach(found -> unassigned.put(name(found.stock()), found));
         after.plan().parts().forEach(this::addTargets);
-        if (before != null) {
+        if (approval == Approval.BY_NAME) {
+            bequeathByName(layout, after);
+        } else if (before != null) {
             bequeath(
                     new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
-                    stranded(layout, before));
+                    approval == Approval.CURRENT ? stranded(layout, before) : Set.of(),
+                    approval);
         }
         List<Found> left = List.copyOf(unassigned.values());
         undelivered(left, layout, null)
@@ -131,11 +138,7 @@ final class Inheritance {
 
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
     static List<Stock> undelivered(List<Found> stocks, Layout layout, @Nullable Definition definition) {
-        Set<String> stranded = stranded(layout, definition);
-        Set<String> tokens = layout.buffers().stream()
-                .filter(buffer -> buffer.tokensOnly() && !stranded.contains(buffer.name()))
-                .map(Layout.BufferPlace::name)
-                .collect(Collectors.toSet());
+        Set<String> tokens = tokenBuffers(layout, stranded(layout, definition));
         return stocks.stream()
                 .map(Found::stock)
                 .filter(stock -> !stock.kind().port() && stock.items() > 0 && !tokens.contains(stock.name()))
@@ -148,6 +151,13 @@ final class Inheritance {
 
     static String holds(End.Kind kind, String name, long count) {
         return (kind == End.Kind.CELL ? "cell " : "buffer ") + name + " holds " + items(count);
+    }
+
+    private static Set<String> tokenBuffers(Layout layout, Set<String> stranded) {
+        return layout.buffers().stream()
+                .filter(buffer -> buffer.tokensOnly() && !stranded.contains(buffer.name()))
+                .map(Layout.BufferPlace::name)
+                .collect(Collectors.toSet());
     }
 
     /** Where no record was kept, whatever the connector cannot have made itself has come from a port that is gone. */
@@ -169,8 +179,8 @@ final class Inheritance {
         }
     }
 
-    private void bequeath(Succession succession, Set<String> strandedBefore) {
-        Fates fates = new Fates(succession, this::count, strandedBefore);
+    private void bequeath(Succession succession, Set<String> strandedBefore, Approval approval) {
+        Fates fates = new Fates(succession, this::count, strandedBefore, approval == Approval.BY_SUCCESSOR);
         losses.addAll(fates.losses);
         destinations.addAll(fates.destinations);
         restarts.addAll(fates.restarts);
@@ -180,6 +190,34 @@ final class Inheritance {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
         slices.forEach(this::fill);
+    }
+
+    /** All tokens start afresh unless each has its place. */
+    private void bequeathByName(Layout layout, Definition after) {
+        Map<String, Integer> capacities = new HashMap<>();
+        after.plan()
+                .parts()
+                .forEach(part -> part.buffers().forEach(next -> capacities.put(next.name(), next.capacity())));
+        Set<String> tokens = tokenBuffers(layout, Set.of());
+        List<Found> held = unassigned.values().stream()
+                .filter(found -> !found.stock().kind().port())
+                .toList();
+        boolean keepsTokens = held.stream()
+                .map(Found::stock)
+                .filter(stock -> tokens.contains(stock.name()))
+                .allMatch(stock -> stock.items() <= capacities.getOrDefault(stock.name(), 0));
+        for (Found found : held) {
+            Stock stock = found.stock();
+            Target target = targets.get(name(stock));
+            if (target != null && (keepsTokens || !tokens.contains(stock.name()))) {
+                if (stock.kind() == End.Kind.CELL) {
+                    send(target.shard(), 0, found, Move.whole(stock, target.end()));
+                } else {
+                    fill(stock.name(), List.of(new Slice(found, 0, stock.items())));
+                }
+                unassigned.remove(name(stock));
+            }
+        }
     }
 
     /** Packs the items towards the reader, as the buffers' own moves would. */

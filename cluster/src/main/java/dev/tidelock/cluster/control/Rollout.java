@@ -250,8 +250,9 @@ final class Rollout {
                         .filter(held -> replacing || held.stock().kind().port())
                         .toList();
         Definition after = definition(layout);
-        Inheritance inheritance =
-                new Inheritance(stocks, source, replacing ? writer.definition(source.id()) : null, after);
+        Inheritance inheritance = replacing
+                ? new Inheritance(stocks, source, writer.definition(source.id()), after, Approval.of(layout))
+                : new Inheritance(stocks, source, null, after);
         try {
             requireSafe(inheritance);
             // A replacement was rehearsed while the connector before it could still be thawed.

@@ -35,6 +35,10 @@ final class Bequest {
     final Map<String, List<String>> contents = new TreeMap<>();
 
     Bequest(Definition before, Function<String, List<String>> items, Definition after) {
+        this(before, items, after, Approval.CURRENT);
+    }
+
+    Bequest(Definition before, Function<String, List<String>> items, Definition after, Approval approval) {
         List<Found> stocks = new ArrayList<>();
         Map<String, Integer> shards = new HashMap<>();
         for (Part part : before.plan().parts()) {
@@ -46,7 +50,7 @@ final class Bequest {
                 }
             }
         }
-        inheritance = new Inheritance(stocks, Layouts.of(1, "", before), before, after);
+        inheritance = new Inheritance(stocks, Layouts.of(1, "", before), before, after, approval);
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);

@@ -8,6 +8,7 @@ import dev.tidelock.model.PlacementRule;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,6 +116,24 @@ class InheritanceTest {
 
         assertRefused(Bequest.of(before, behind, "in->m"), "would gain a reader");
         assertRefused(Bequest.of(behind, before, "in->m"), "would lose a reader");
+    }
+
+    @Test
+    void aChangeThatAnEarlierReleaseRecordedIsFinishedByItsRules() {
+        String queue = "main(in, out) { fifo<9>(in, x) sync(x, out) }";
+        Definition feeds = Bequest.define(feeds("a"));
+        Definition edited = Bequest.define(feeds("a").replace("value.", "value.new_"));
+        Function<String, List<String>> one = name -> name.endsWith("dead-letter") ? List.of() : List.of(name);
+
+        assertThat(new Bequest(
+                                Bequest.define(queue),
+                                one,
+                                Bequest.define(queue.replace("out", "exit")),
+                                Approval.BY_NAME)
+                        .places())
+                .containsOnly(entry("in->x", "in->x"));
+        assertThat(new Bequest(feeds, one, edited, Approval.BY_SUCCESSOR).places())
+                .containsOnly(entry(FIRST, FIRST));
     }
 
     @Test

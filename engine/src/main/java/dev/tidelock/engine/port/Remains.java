@@ -1,4 +1,4 @@
-package dev.tidelock.engine.deploy;
+package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.store.Effect;
