@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -15,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,6 +197,34 @@ class RestoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"in", "out"})
+    void aBufferOfWhichOneHalfIsOldIsNamedAndCanBeDeployedAgain(String port) throws IOException {
+        PlacementRule[] split = {TestCluster.at("in", "a"), TestCluster.at("out", "b")};
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("queue", QUEUE, split);
+            Status.ShardStatus half =
+                    TestCluster.await(() -> cluster.shardOf("queue", port), found -> found.leader() != null);
+            String shard = "groups/shard-" + half.id();
+            String leader = Objects.requireNonNull(half.leader());
+            backUp(cluster, leader, shard);
+            cluster.awaitWhole();
+            put(cluster, "queue", 1);
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+            // The last needs the place of the first, so the writing half has saved that the first arrived.
+            IntStream.rangeClosed(2, 9).forEach(seq -> put(cluster, "queue", seq));
+
+            lose(cluster, shard, SERVERS);
+            putBack(cluster, leader, shard);
+            cluster.start(SERVERS);
+            cluster.awaitStatus(status -> status.shards().stream()
+                    .anyMatch(each -> String.valueOf(each.waitingFor()).contains("undeploy queue with --force")));
+            cluster.admin().undeploy(new Undeploy("queue", true));
+            cluster.deploy("queue", QUEUE, split);
+            cluster.awaitWhole();
+        }
+    }
+
     private static void send(TestCluster cluster, String way, String server) {
         if (way.equals("move")) {
             TestCluster.await(() -> cluster.admin().move(new Move("queue", server, false)), _ -> true);
@@ -244,6 +275,7 @@ class RestoreTest {
             cluster.start("a1");
             Waiting.sleep(A_START);
             assertThat(cluster.status().catalog().leader()).isNull();
+            assertThat(cluster.status().catalog().waitingFor()).contains("all its seeds");
 
             cluster.stop("a1");
             cluster.reconfigure(0, "a1");

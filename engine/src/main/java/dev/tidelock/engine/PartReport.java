@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One part as its leader sees it.
  *
  * @param drained frozen, with no round unfinished and no item on its way to another shard
+ * @param outOfStep a buffer's halves disagree about what was saved. If that lasts, one of their shards has lost records.
  * @param inDoubt prepared rounds that wait for their decision
  * @param steps those decided here since the term began
  */
@@ -16,6 +17,7 @@ public record PartReport(
         long deployment,
         boolean frozen,
         boolean drained,
+        boolean outOfStep,
         int inDoubt,
         long steps,
         List<EndReport> ends) {

@@ -1,11 +1,14 @@
 package dev.tidelock.cli.command;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.model.Json;
 import dev.tidelock.server.admin.AdminApi;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +68,19 @@ final class ClusterOption {
     }
 
     <T> T call(String method, Object request, Class<T> replyType) {
-        return Json.read(ByteString.copyFromUtf8(call(method, request)), replyType);
+        return readReply(call(method, request), replyType);
+    }
+
+    /** The servers may be of a later release, whose replies have more fields. */
+    static <T> T readReply(String json, Class<T> type) {
+        try {
+            return Json.MAPPER
+                    .readerFor(type)
+                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(json);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     String call(String method, Object request) {

@@ -1,9 +1,7 @@
 package dev.tidelock.cli.command;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.cluster.api.Trace;
-import dev.tidelock.model.Json;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +34,7 @@ final class TraceCommand implements Runnable {
         Output.note("Following " + connector + ". Ctrl-C stops.");
         try (Tidelock connection = cluster.connect()) {
             connection.admin().trace(connector, json -> {
-                Trace.Step step = Json.read(ByteString.copyFromUtf8(json), Trace.Step.class);
+                Trace.Step step = ClusterOption.readReply(json, Trace.Step.class);
                 output.report(step, () -> print(step));
                 return --remaining > 0 && !System.out.checkError();
             });

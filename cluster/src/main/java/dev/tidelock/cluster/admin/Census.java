@@ -168,6 +168,11 @@ final class Census {
             CopyReport copy = copies.get(server);
             if (!surveys.containsKey(server)) {
                 needs.add("server " + server + ", which does not answer");
+            } else if (copy == null && shard.isOnlyOn(server)) {
+                needs.add("the only copy, on " + server + ", which may be an old one and so waits for "
+                        + (shard.id() == Shard.CATALOG
+                                ? "all its seeds to answer; if they are gone for good, restart it without them"
+                                : "the catalog to answer"));
             } else if (copy == null) {
                 needs.add("the copy on " + server + " to start");
             } else if (copy.waitingFor() != null) {

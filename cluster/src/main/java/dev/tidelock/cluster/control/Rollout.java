@@ -205,12 +205,12 @@ final class Rollout {
         Layout layout = deployment.layout();
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
         List<Orders.Drain> parts = order(layout, Orders.FREEZE);
-        while (parts.contains(Orders.Drain.BUSY) && !deadline.passed()) {
+        while (anyBusy(parts) && !deadline.passed()) {
             Waiting.sleep(DRAIN_POLL);
             parts = order(layout, Orders.FREEZE);
         }
-        boolean drained = !parts.contains(Orders.Drain.BUSY);
-        if (!drained && !parts.contains(Orders.Drain.LOST)) {
+        boolean drained = !anyBusy(parts);
+        if (!drained && !parts.contains(Orders.Drain.LOST) && !parts.contains(Orders.Drain.OUT_OF_STEP)) {
             throw Waiting.unavailable("a step stayed in doubt for " + DRAIN_PATIENCE.toSeconds() + " s");
         }
         if (!drained && deployment.stage() != Stage.FORCING) {
@@ -220,6 +220,10 @@ final class Rollout {
                     "drop them with `undeploy --force`");
         }
         return new Frozen(count(calls, leaders, layout, ORDER_PATIENCE), drained);
+    }
+
+    private static boolean anyBusy(List<Orders.Drain> parts) {
+        return parts.contains(Orders.Drain.BUSY) || parts.contains(Orders.Drain.OUT_OF_STEP);
     }
 
     /** How much each end of a connector holds. */

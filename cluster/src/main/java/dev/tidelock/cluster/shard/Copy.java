@@ -196,6 +196,10 @@ public final class Copy implements LocalCopy {
         String waitingFor = serving && machine instanceof ShardMachine data
                 ? Losses.waitingFor(shard, data.holdings(), catalog)
                 : status.waitingFor();
+        EngineHost current = host();
+        if (waitingFor == null && current != null && !current.outOfStep().isEmpty()) {
+            waitingFor = Losses.waitingForOutOfStep(current.outOfStep());
+        }
         List<String> lagging = status.copies().stream()
                 .filter(copy -> !copy.caughtUp())
                 .map(GroupStatus.Copy::serverId)

@@ -11,6 +11,7 @@ import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Appender;
 import io.netty.util.concurrent.Ticker;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,6 +58,7 @@ public final class EngineHost implements Leadership {
     private volatile boolean ended;
     private volatile boolean wakeOnInput = true;
     private volatile boolean relayDue;
+    private volatile List<String> outOfStep = List.of();
 
     // These belong to the strand.
     private final Map<String, Long> fences;
@@ -104,6 +106,15 @@ public final class EngineHost implements Leadership {
 
     long term() {
         return term;
+    }
+
+    /** The connectors that were {@linkplain dev.tidelock.engine.PartReport#outOfStep out of step} when last sampled. */
+    List<String> outOfStep() {
+        return outOfStep;
+    }
+
+    void noteOutOfStep(List<String> connectors) {
+        outOfStep = connectors;
     }
 
     long inboxBytes() {

@@ -51,6 +51,10 @@ public final class Gauges {
 
     private void record(EngineHost host, Admin admin) {
         Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.report(), Deadline.after(SAMPLE_LIFE));
+        host.noteOutOfStep(now.parts().stream()
+                .filter(part -> part.outOfStep() && !part.frozen())
+                .map(PartReport::connector)
+                .toList());
         Sample before = samples.put(host.shard(), now);
         Map<String, Long> earlier = before != null && before.term() == now.term() ? before.counters() : Map.of();
         now.counters()

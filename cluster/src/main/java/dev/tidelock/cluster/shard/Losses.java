@@ -74,6 +74,11 @@ final class Losses {
         return lost.isEmpty() ? null : "an operator to undeploy " + names(lost) + ", whose state on this shard is lost";
     }
 
+    static String waitingForOutOfStep(List<String> connectors) {
+        return "an operator to undeploy " + names(connectors)
+                + " with --force, since one of its shards has lost part of its state";
+    }
+
     private static String names(Collection<String> all) {
         String more = all.size() > NAMES_SHOWN ? " and " + (all.size() - NAMES_SHOWN) + " more" : "";
         return all.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", ")) + more;

@@ -37,6 +37,8 @@ public final class Orders {
     public enum Drain {
         DRAINED,
         BUSY,
+        /** Busy with items for a part that has lost track of them. */
+        OUT_OF_STEP,
         /** The shard does not have it. */
         LOST
     }
@@ -69,7 +71,8 @@ public final class Orders {
                 target -> obey(target, (admin, done) -> {
                     Drain drain = admin.report().stream()
                             .filter(part -> part.deployment() == target.deployment())
-                            .map(part -> part.drained() ? Drain.DRAINED : Drain.BUSY)
+                            .map(part ->
+                                    part.drained() ? Drain.DRAINED : part.outOfStep() ? Drain.OUT_OF_STEP : Drain.BUSY)
                             .findAny()
                             .orElse(Drain.LOST);
                     admin.freeze(target.deployment(), true, () -> done.complete(drain));

@@ -1,6 +1,8 @@
 package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.cluster.Server;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Catalogs for tests. */
@@ -15,6 +17,22 @@ public final class Catalogs {
                         new Enrolment(new Server("s" + i, "a", "m", "", "", "", 0.1), Enrolment.State.ACTIVE, "0.2.0"));
             }
         });
+    }
+
+    /** Of one part. */
+    public static Layout layout(long id, int shard) {
+        var part = new Layout.PartPlace(shard, 1, List.of(), null, null);
+        return new Layout(
+                id,
+                "",
+                new Layout.Size(0, 0, 0),
+                List.of(part),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                null);
     }
 
     public static Catalog edited(Catalog catalog, Consumer<Edit> change) {

@@ -45,6 +45,11 @@ abstract sealed class BufferHalf {
         return false;
     }
 
+    /** Whether the other half last spoke of items that this one never wrote, or lacked some that it had confirmed. */
+    boolean isOutOfStep() {
+        return false;
+    }
+
     void changed() {
         report.schedule();
     }
@@ -68,6 +73,7 @@ abstract sealed class BufferHalf {
         private long saved;
         private long sent;
         private boolean heard;
+        private boolean outOfStep;
 
         private Writing(BufferEnd end, ItemWindow window) {
             super(end, end.buffer.readerShard());
@@ -92,13 +98,20 @@ abstract sealed class BufferHalf {
         }
 
         @Override
+        boolean isOutOfStep() {
+            return outOfStep;
+        }
+
+        @Override
         boolean hasWayOut() {
             return heard && !paused && end.credit > end.store.items().end();
         }
 
         void receive(Messages.Credit credit) {
-            if (credit.getReceived() > end.store.items().end()) {
-                // A later leader wrote those items, so this one is deposed and has yet to hear of it.
+            outOfStep = credit.getReceived() > end.store.items().end()
+                    || credit.getReceived() < end.store.items().start();
+            if (outOfStep) {
+                // One of the two leaders is deposed and has yet to hear of it, or its shard has lost what it had saved.
                 return;
             }
             if (credit.getReceived() > end.store.items().start()) {

@@ -32,6 +32,11 @@ public final class Buffers {
         ((BufferHalf.Writing) half(credit.getBuffer())).receive(credit);
     }
 
+    /** See {@link BufferHalf#isOutOfStep}. */
+    public boolean areOutOfStep() {
+        return halves.values().stream().anyMatch(BufferHalf::isOutOfStep);
+    }
+
     private BufferHalf half(String buffer) {
         return requireNonNull(halves.get(buffer));
     }

@@ -3,6 +3,7 @@ package dev.tidelock.engine.link;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.proto.Messages;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The conversation with one neighbouring shard. Within a session, messages arrive once and in order. A gap, the
@@ -15,6 +16,9 @@ final class Link {
     /** The host can judge a peer only once that has been sent something to answer. A stall here sends no heartbeats. */
     private static final int UNANSWERED_HEARTBEATS = 3;
 
+    /** An earlier epoch wins over so long a silence: a shard that was put back from a backup, or recovered, may have one. */
+    private static final long FORGET_EPOCH_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     final OfferWindow offers = new OfferWindow();
 
     private final Links links;
@@ -22,6 +26,7 @@ final class Link {
     private final Outbox outbox;
     private Messages.Epoch own;
     private Messages.Epoch theirs = Messages.Epoch.getDefaultInstance();
+    private long theirsHeardNanos;
     private long sent;
     private long received;
     private boolean up;
@@ -71,6 +76,7 @@ final class Link {
             return false;
         }
         received++;
+        theirsHeardNanos = nowNanos;
         heard(nowNanos);
         label.advance();
         onward.address(label);
@@ -79,9 +85,18 @@ final class Link {
     }
 
     void receive(Messages.Frame frame, long nowNanos) {
-        if (frame.getVersion() != VERSION || isAfter(theirs, frame.getSender())) {
+        if (frame.getVersion() != VERSION) {
             return;
         }
+        if (isAfter(theirs, frame.getSender())) {
+            if (nowNanos - theirsHeardNanos < FORGET_EPOCH_NANOS) {
+                return;
+            }
+            // As if the link were made anew.
+            theirs = Messages.Epoch.getDefaultInstance();
+            breakSession(nowNanos);
+        }
+        theirsHeardNanos = nowNanos;
         if (isAfter(frame.getSender(), theirs)) {
             theirs = frame.getSender();
             endSession(nowNanos);

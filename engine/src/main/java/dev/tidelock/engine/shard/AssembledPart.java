@@ -83,6 +83,10 @@ final class AssembledPart {
         return ports.get(name);
     }
 
+    boolean isOutOfStep() {
+        return buffers.areOutOfStep();
+    }
+
     boolean isDrained() {
         return !live.isAlive()
                 || (!live.isRunning()

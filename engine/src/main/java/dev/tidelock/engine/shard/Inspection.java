@@ -30,6 +30,7 @@ final class Inspection {
                 part.live.deployment(),
                 !part.live.isRunning(),
                 part.isDrained(),
+                part.isOutOfStep(),
                 part.store.prepared().size(),
                 part.live.steps,
                 part.ends().stream().map(Inspection::report).toList());
