@@ -28,6 +28,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,19 @@ class CredentialsTest {
     void plainHttpGetsNoAnswer() {
         var plain = new Http(URI.create(cluster.http(0).toString().replace("https", "http")));
         assertThatThrownBy(() -> plain.get("/healthz")).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void theLongestTokenThatIsIssuedWorksOverGrpcAndHttp() {
+        String token = authority.issueToken(cranesAndPorts(950), HOUR).text();
+        assertThat(token).hasSizeGreaterThan(30_000);
+        assertThat(put(as(token), "orders/in", "crane-long-http").status()).isEqualTo(200);
+        try (var tidelock = Tidelock.connect(options(token))) {
+            assertThat(tidelock.writer("orders/in", "crane-long").put(Payload.json("1")))
+                    .isInstanceOf(Outcome.Completed.class);
+        }
+        assertThatThrownBy(() -> authority.issueToken(cranesAndPorts(1100), HOUR))
+                .hasMessageContaining("the limit is 32768");
     }
 
     @Test
@@ -239,6 +253,13 @@ class CredentialsTest {
                         secured.advertisedHost("elsewhere.test").build()))
                 .hasMessageContaining("is not for 'elsewhere.test'");
         assertThat(data).isEmptyDirectory();
+    }
+
+    private static Grants cranesAndPorts(int count) {
+        List<String> ports = Stream.concat(
+                        Stream.of("orders/in"), IntStream.range(0, count).mapToObj("manifest-of-%06d/in"::formatted))
+                .toList();
+        return new Grants(CRANES.clients(), ports, List.of(), List.of());
     }
 
     private static ServerConfig.Builder server(Path data) {

@@ -131,7 +131,12 @@ final class CredentialsCommand {
             if (!Authority.exists(folder.path)) {
                 throw Failure.badInput(folder.path + " holds no authority. `tidelock credentials init` makes one.");
             }
-            Token token = Authority.open(folder.path).issueToken(new Grants(clients, put, take, admin), lifetime);
+            Token token;
+            try {
+                token = Authority.open(folder.path).issueToken(new Grants(clients, put, take, admin), lifetime);
+            } catch (IllegalArgumentException e) {
+                throw Failure.badInput(String.valueOf(e.getMessage()));
+            }
             output.report(new Issued(token.text(), token.id(), token.expires().toString(), token.grants()), () -> {
                 Output.line(token.text());
                 Output.note("Valid until %s. To revoke it, add the line %s to each server's %s."

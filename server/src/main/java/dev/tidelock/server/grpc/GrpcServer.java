@@ -9,6 +9,7 @@ import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.ServerCredentials;
+import dev.tidelock.server.security.Token;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
@@ -96,12 +97,13 @@ public final class GrpcServer implements Closeable {
                 .workerEventLoopGroup(network.threads())
                 .channelFactory(() -> {
                     ServerChannel listening = new ReflectiveChannelFactory<>(network.channelType()).newChannel();
-                    listening.pipeline().addLast(roundTrips);
+                    listening.pipeline().addLast(roundTrips, buffers);
                     return listening;
                 })
                 .directExecutor()
                 .flowControlWindow(WINDOW_BYTES)
                 .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION)
+                .maxInboundMetadataSize(Token.HEADER_BYTES)
                 .maxInboundMessageSize(AdminApi.REQUEST_BYTES)
                 // The size of a compressed request would not be known before it is decoded.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))

@@ -5,6 +5,7 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.model.Operation;
+import dev.tidelock.server.api.AnswerBudget;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Liveness;
@@ -47,7 +48,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final Relief relief;
     private final Metrics metrics;
     private final WaitingPuts waitingPuts;
-    private final CallBuffers buffers;
+    private final AnswerBudget.Claim room;
     private final RoundTrips roundTrips;
     private final EventExecutor thread;
     private final Liveness liveness;
@@ -62,6 +63,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private @Nullable FeedSession feed;
     private @Nullable Future<?> heartbeat;
     private Runnable leaveAudience = () -> {};
+    private String connector = "";
     private long strideBytes;
     private boolean reconnects;
     private boolean awaitingReader;
@@ -85,7 +87,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         this.relief = relief;
         this.metrics = metrics;
         this.waitingPuts = waitingPuts;
-        this.buffers = buffers;
+        room = buffers.claim(call);
         thread = network.current();
         liveness = network.liveness();
     }
@@ -135,6 +137,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void openFeed(PortClient admitted, Open open) {
         admitted.require(Operation.TAKE);
+        connector = admitted.connector();
         feed = relief.feed(admitted, open.getFeed(), thread, this::sendFed);
         if (feed == null) {
             send(FeedSession.END);
@@ -155,6 +158,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void open(PortClient admitted, Request request) {
         client = admitted;
+        connector = admitted.connector();
         reconnects = request.getOpen().getReconnects();
         var first = new Batch(request, admitted);
         startHeartbeat();
@@ -203,8 +207,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             strideBytes += batch.bytes();
         }
         if (batch.request().getPutsCount() > 0) {
-            var last = batch.request().getPutsList().getLast();
-            waitingPuts.add(last.getFirstSeq() + last.getValuesCount() - 1, batch.bytes());
+            waitingPuts.add(batch.request().getPutsList(), batch.bytes());
         }
         if (ping || !batch.rejected().isEmpty()) {
             send(Response.newBuilder().addAllNotCompleted(batch.rejected()).build());
@@ -287,7 +290,11 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onReady() {
-        while (!ended && !unsent.isEmpty() && call.isReady() && mayEncode(unsent.element())) {
+        while (!ended && call.isReady()) {
+            room.release();
+            if (unsent.isEmpty() || !mayEncode(unsent.element())) {
+                break;
+            }
             relief.sent(unsent.element());
             call.sendMessage(unsent.remove());
         }
@@ -310,7 +317,13 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     private boolean mayEncode(Response response) {
-        if (!awaitingBuffers && !buffers.admits(response.getSerializedSize())) {
+        int bytes = response.getSerializedSize();
+        if (awaitingBuffers || bytes <= CallBuffers.SMALL_RESPONSE_BYTES) {
+            return !awaitingBuffers;
+        }
+        if (room.tryHold(connector, bytes)) {
+            room.startWriting(bytes);
+        } else {
             awaitingBuffers = true;
             var _ = thread.schedule(
                     () -> {
@@ -339,6 +352,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     public void onComplete() {
         ended = true;
         unsent.clear();
+        room.release();
         endSession(
                 switch (watch.ending()) {
                     case CANCELLED -> !reconnects;
@@ -351,7 +365,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private void endSession(boolean closedByClient) {
         ending = true;
         leaveAudience.run();
-        waitingPuts.releaseUpTo(Long.MAX_VALUE);
+        waitingPuts.releaseAll();
         stopHeartbeat();
         if (feed != null) {
             feed.close();

@@ -1,8 +1,14 @@
 package dev.tidelock.server.grpc;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.server.ports.Batch;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,6 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The memory that one stream's unanswered puts hold, counted against a budget for the whole server. A shard limits
  * each connector, but many connectors together could still fill the heap. It belongs to the stream's thread.
+ *
+ * <p>Only a stream that has its client's next put is held back. Otherwise that put may lie unread behind others, and none
+ * could be answered until it is read. The shard then rejects the puts that it has no room for.
  */
 final class WaitingPuts {
     /** A stream may always have this much, so that blocked connectors cannot stop the others. */
@@ -27,6 +36,8 @@ final class WaitingPuts {
 
     private final Budget budget;
     private final NavigableMap<Long, Long> bytesByLastSeq = new TreeMap<>();
+    private final RangeSet<Long> unanswered = TreeRangeSet.create();
+    private long nextSeq;
     private long bytes;
 
     WaitingPuts(Budget budget) {
@@ -34,32 +45,56 @@ final class WaitingPuts {
     }
 
     /** Counts a request's puts until the last of them is answered. */
-    void add(long lastSeq, long requestBytes) {
+    void add(List<Puts> runs, long requestBytes) {
+        long lastSeq = 0;
+        for (Puts run : runs) {
+            unanswered.add(Range.closedOpen(run.getFirstSeq(), run.getFirstSeq() + run.getValuesCount()));
+            lastSeq = Math.max(lastSeq, run.getFirstSeq() + run.getValuesCount() - 1);
+        }
         bytesByLastSeq.merge(lastSeq, requestBytes, Long::sum);
         change(requestBytes);
     }
 
     void answered(Response response) {
-        if (bytes == 0) {
+        if (response.hasOpened()) {
+            nextSeq = response.getOpened().getNextSeq();
+        }
+        if (unanswered.isEmpty()) {
             return;
         }
         for (Completed run : response.getCompletedList()) {
             releaseUpTo(run.getFirstSeq() + run.getStepsCount() - 1);
         }
         for (NotCompleted answer : response.getNotCompletedList()) {
-            Long released = bytesByLastSeq.remove(answer.getSeq());
-            change(released == null ? 0 : -released);
+            if (answer.hasRefused()) {
+                releaseUpTo(answer.getSeq());
+            } else {
+                unanswered.remove(Range.closedOpen(answer.getSeq(), answer.getSeq() + 1));
+                Long released = bytesByLastSeq.remove(answer.getSeq());
+                change(released == null ? 0 : -released);
+            }
         }
     }
 
-    void releaseUpTo(long seq) {
-        while (!bytesByLastSeq.isEmpty() && bytesByLastSeq.firstKey() <= seq) {
-            change(-bytesByLastSeq.pollFirstEntry().getValue());
-        }
+    void releaseAll() {
+        releaseUpTo(Batch.MAX_SEQ);
     }
 
     boolean hasRoom() {
-        return bytes <= ASSURED_BYTES || budget.usedBytes().get() <= budget.limitBytes();
+        return bytes <= ASSURED_BYTES || budget.usedBytes().get() <= budget.limitBytes() || lacksNextPut();
+    }
+
+    /** Until the session has opened, the next seq is not known. */
+    private boolean lacksNextPut() {
+        return nextSeq > 0 && !unanswered.intersects(Range.atMost(nextSeq));
+    }
+
+    private void releaseUpTo(long seq) {
+        nextSeq = Math.max(nextSeq, seq + 1);
+        unanswered.remove(Range.lessThan(seq + 1));
+        while (!bytesByLastSeq.isEmpty() && bytesByLastSeq.firstKey() <= seq) {
+            change(-bytesByLastSeq.pollFirstEntry().getValue());
+        }
     }
 
     private void change(long byBytes) {

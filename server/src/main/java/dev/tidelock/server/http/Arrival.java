@@ -2,6 +2,7 @@ package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -13,14 +14,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** One request as it arrives. Once it is turned down it can be answered at once, and the rest of its body is dropped. */
 final class Arrival {
-    private final BodyBudget budget;
+    private final BodyBudget.Body room;
     private Endpoint endpoint;
     private ByteString body = ByteString.EMPTY;
     private boolean complete;
     private boolean malformed;
 
-    Arrival(HttpRequest head, Routes routes, BodyBudget budget) {
-        this.budget = budget;
+    /** {@code onShed} is run on {@code thread} if the request is turned down to make room for another. */
+    Arrival(HttpRequest head, Routes routes, EventExecutor thread, Runnable onShed) {
+        room = routes.budget.body(() -> thread.execute(() -> {
+            endpoint = turnDown(shortage());
+            onShed.run();
+        }));
         try {
             requireWellFormed(head);
             endpoint = routes.find(head);
@@ -38,8 +43,8 @@ final class Arrival {
             requireWellFormed(piece);
             int bytes = piece.content().readableBytes();
             requireAtMost((long) body.size() + bytes);
-            if (!budget.tryGrow(body.size(), body.size() + bytes)) {
-                throw Failure.TOO_MANY.because("this server holds too many requests; send it again later");
+            if (!room.tryGrow(body.size() + bytes)) {
+                throw shortage();
             }
             body = body.concat(ByteString.copyFrom(piece.content().nioBuffer()));
             complete = piece instanceof LastHttpContent;
@@ -57,17 +62,24 @@ final class Arrival {
         return malformed;
     }
 
-    CompletableFuture<? extends Reply> answer(EventExecutor thread) {
+    CompletableFuture<? extends Reply> answer(Asker asker) {
         try {
-            return endpoint.handler().answer(body, thread);
+            if (!room.tryKeep()) {
+                throw shortage();
+            }
+            return endpoint.handler().answer(body, asker);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
     void release() {
-        budget.release(body.size());
+        room.release();
         body = ByteString.EMPTY;
+    }
+
+    private static ApiException shortage() {
+        return Failure.TOO_MANY.because("this server holds too many requests; send it again later");
     }
 
     private Endpoint turnDown(RuntimeException cause) {

@@ -1,37 +1,42 @@
 package dev.tidelock.server.http;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
-/** Bounds the request bodies that all connections together hold, from their first byte until they are answered. */
+/**
+ * Bounds the request bodies that all connections together hold, from their first byte until they are answered. When it is
+ * full, bodies that have stalled before being acted on make way, the longest-stalled first.
+ */
 final class BodyBudget {
     /** So that large puts waiting at one connector cannot shut out the takes that would release them. */
     private static final int FREE_BYTES = 4 << 10;
 
-    private final AtomicLong heldBytes = new AtomicLong();
+    /** A body has stalled if it takes longer than this to grow by a stride. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int STRIDE_BYTES = 64 << 10;
+
     private final long limitBytes;
+    private final LongSupplier clock;
 
     // Guarded by this.
     private final Map<String, Long> waitingBytesAt = new HashMap<>();
+    private final SequencedSet<Body> longestStalledFirst = new LinkedHashSet<>();
+    private long heldBytes;
     private long waitingBytes;
 
-    BodyBudget(long limitBytes) {
+    BodyBudget(long limitBytes, LongSupplier clock) {
         this.limitBytes = limitBytes;
+        this.clock = clock;
     }
 
-    /** Whether a body may grow from one size to the other. */
-    boolean tryGrow(int fromBytes, int toBytes) {
-        int more = cost(toBytes) - cost(fromBytes);
-        if (more > 0 && heldBytes.addAndGet(more) > limitBytes) {
-            heldBytes.addAndGet(-more);
-            return false;
-        }
-        return true;
-    }
-
-    void release(int bodyBytes) {
-        heldBytes.addAndGet(-cost(bodyBytes));
+    /** {@code shed} is run on any thread, must not block, and must have the body dropped. */
+    Body body(Runnable shed) {
+        return new Body(shed);
     }
 
     /**
@@ -65,5 +70,71 @@ final class BodyBudget {
 
     private static int cost(int bodyBytes) {
         return Math.max(0, bodyBytes - FREE_BYTES);
+    }
+
+    private synchronized boolean tryGrow(Body body, int toBytes) {
+        if (body.wasShed) {
+            return false;
+        }
+        long nowNanos = clock.getAsLong();
+        if (cost(body.bytes) == 0 || toBytes / STRIDE_BYTES > body.bytes / STRIDE_BYTES) {
+            body.movedAtNanos = nowNanos;
+            longestStalledFirst.addLast(body);
+        }
+        int more = cost(toBytes) - cost(body.bytes);
+        while (heldBytes + more > limitBytes) {
+            Body stalled = longestStalledFirst.getFirst();
+            if (stalled.equals(body) || nowNanos - stalled.movedAtNanos < PATIENCE_NANOS) {
+                return false;
+            }
+            stalled.wasShed = true;
+            release(stalled);
+            stalled.shed.run();
+        }
+        heldBytes += more;
+        body.bytes = toBytes;
+        return true;
+    }
+
+    private synchronized boolean tryKeep(Body body) {
+        longestStalledFirst.remove(body);
+        return !body.wasShed;
+    }
+
+    private synchronized void release(Body body) {
+        longestStalledFirst.remove(body);
+        heldBytes -= cost(body.bytes);
+        body.bytes = 0;
+    }
+
+    /** One request's part of the budget. It belongs to its connection's thread. */
+    final class Body {
+        private final Runnable shed;
+        private boolean counted;
+
+        // Guarded by the budget.
+        private int bytes;
+        private long movedAtNanos;
+        private boolean wasShed;
+
+        private Body(Runnable shed) {
+            this.shed = shed;
+        }
+
+        boolean tryGrow(int toBytes) {
+            counted |= cost(toBytes) > 0;
+            return !counted || BodyBudget.this.tryGrow(this, toBytes);
+        }
+
+        /** Whether it may be acted on. It is then never shed. */
+        boolean tryKeep() {
+            return !counted || BodyBudget.this.tryKeep(this);
+        }
+
+        void release() {
+            if (counted) {
+                BodyBudget.this.release(this);
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
-import io.netty.util.concurrent.EventExecutor;
+import dev.tidelock.server.api.Asker;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,7 +13,7 @@ record Endpoint(int bodyBytes, Handler handler) {
     /** It is called on the connection's thread, and its result is cancelled there if the connection closes. */
     @FunctionalInterface
     interface Handler {
-        CompletableFuture<? extends Reply> answer(ByteString body, EventExecutor thread);
+        CompletableFuture<? extends Reply> answer(ByteString body, Asker asker);
     }
 
     static Endpoint answering(Reply reply) {

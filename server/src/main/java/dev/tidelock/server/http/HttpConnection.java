@@ -4,13 +4,16 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.metrics.Metrics;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpChunkedInput;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
@@ -19,6 +22,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -30,12 +34,13 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int PIPELINED_REQUESTS = 32;
+    private static final int PIECE_BYTES = 64 << 10;
     private static final String PAGE_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
             + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'";
 
     private final Routes routes;
-    private final BodyBudget budget;
+    private final Asker asker;
     private final AdminApi admin;
     private final Metrics metrics;
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(2);
@@ -44,9 +49,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable CompletableFuture<? extends Reply> answering;
     private @Nullable TraceFeed feed;
 
-    HttpConnection(Routes routes, BodyBudget budget, AdminApi admin, Metrics metrics) {
+    HttpConnection(Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
         this.routes = routes;
-        this.budget = budget;
+        this.asker = asker;
         this.admin = admin;
         this.metrics = metrics;
     }
@@ -54,7 +59,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest head) {
-            arriving = new Arrival(head, routes, budget);
+            arriving = new Arrival(head, routes, asker.thread(), () -> answerNext(context));
             arrivals.add(arriving);
         }
         if (part instanceof HttpContent piece && arriving != null) {
@@ -73,7 +78,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 || !context.channel().isActive()) {
             return;
         }
-        answering = next.answer(context.executor());
+        answering = next.answer(asker);
         var _ = answering.whenCompleteAsync(
                 (reply, thrown) -> {
                     if (context.channel().isActive()) {
@@ -92,20 +97,33 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void sendWhole(ChannelHandlerContext context, Reply.Whole reply) {
-        var response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(reply.status()),
-                Unpooled.wrappedBuffer(reply.body().toByteArray()));
+        ByteString body = reply.body();
+        var status = HttpResponseStatus.valueOf(reply.status());
+        boolean small = body.size() <= Asker.SMALL_ANSWER_BYTES;
+        HttpResponse response = small
+                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body.toByteArray()))
+                : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
         describe(response, reply.contentType());
-        HttpUtil.setContentLength(response, reply.body().size());
+        HttpUtil.setContentLength(response, body.size());
         Arrival answered = arrivals.remove();
         answered.release();
         HttpUtil.setKeepAlive(response, !answered.isMalformed());
+        ChannelFuture written = context.write(response);
+        if (!small) {
+            asker.room().startWriting(body.size());
+            written = context.write(new HttpChunkedInput(new ChunkedStream(body.newInput(), PIECE_BYTES)));
+        }
         // The next request waits for this write, so a client that never reads is held to one response.
-        context.writeAndFlush(response).addListener(_ -> {
-            answering = null;
-            answerNext(context);
+        written.addListener(write -> {
+            asker.room().release();
+            if (write.isSuccess()) {
+                answering = null;
+                answerNext(context);
+            } else {
+                var _ = context.close();
+            }
         });
+        context.flush();
     }
 
     private void describe(HttpResponse response, String contentType) {
@@ -131,6 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (feed != null) {
             feed.stop();
         }
+        asker.room().release();
         arrivals.forEach(Arrival::release);
         arrivals.clear();
         arriving = null;

@@ -1,9 +1,12 @@
 package dev.tidelock.server.http;
 
 import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Network;
+import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.security.ServerCredentials;
+import dev.tidelock.server.security.Token;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -15,6 +18,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Listens for HTTP, or for HTTPS if the server has credentials. */
 public final class HttpServer implements Closeable {
     private static final int IDLE_SECONDS = 300;
-    private static final int HEADER_BYTES = 32 << 10;
+
+    /** {@link HttpConnection} stops reading long before, but what one read has brought is all decoded. */
+    private static final int DECODED_REQUESTS = Integer.MAX_VALUE;
 
     private final ChannelGroup channels;
 
@@ -49,16 +55,24 @@ public final class HttpServer implements Closeable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
+                        var outlet = new Outlet();
+                        var asker = new Asker(channel.eventLoop(), routes.answers.claim(outlet, () -> {
+                            var _ = channel.close();
+                        }));
+                        channel.pipeline().addLast(outlet);
                         if (tls != null) {
                             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                         }
                         channel.pipeline()
                                 .addLast(
                                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                                        new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(HEADER_BYTES)),
+                                        new HttpServerCodec(
+                                                new HttpDecoderConfig().setMaxHeaderSize(Token.HEADER_BYTES),
+                                                DECODED_REQUESTS),
                                         new HttpServerExpectContinueHandler(),
                                         new HttpServerKeepAliveHandler(),
-                                        new HttpConnection(routes, routes.budget, admin, metrics));
+                                        new ChunkedWriteHandler(),
+                                        new HttpConnection(routes, asker, admin, metrics));
                     }
                 })
                 .bind(address)

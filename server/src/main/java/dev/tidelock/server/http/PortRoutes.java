@@ -11,12 +11,12 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.Takes;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.Pass;
-import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +65,7 @@ final class PortRoutes {
         return METHODS.keySet();
     }
 
-    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, Receipt receipt, EventExecutor thread) {
+    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, Receipt receipt, Asker asker) {
         Method method = Objects.requireNonNull(METHODS.get(name));
         var fields = new PortBody(body, method.fields());
         String connector = fields.text("port").split("/", 2)[0];
@@ -75,7 +75,7 @@ final class PortRoutes {
                     "this server holds too many requests for the connector; send it again later");
         }
         try {
-            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, receipt, thread));
+            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, receipt, asker));
             var _ = reply.whenComplete((_, _) -> budget.endWait(connector, bytes));
             return reply;
         } catch (RuntimeException e) {
@@ -84,7 +84,7 @@ final class PortRoutes {
         }
     }
 
-    private record Call(Forwarder forwarder, PortBody body, Pass pass, Receipt receipt, EventExecutor thread) {
+    private record Call(Forwarder forwarder, PortBody body, Pass pass, Receipt receipt, Asker asker) {
         CompletableFuture<Reply> put() {
             boolean opaque = body.has("valueBase64");
             if (opaque && body.has("value")) {
@@ -138,7 +138,7 @@ final class PortRoutes {
         }
 
         private Call later() {
-            return new Call(forwarder, body, pass, Receipt.now(), thread);
+            return new Call(forwarder, body, pass, Receipt.now(), asker);
         }
 
         private CompletableFuture<Reply> operate(Request.Builder request) {
@@ -160,7 +160,7 @@ final class PortRoutes {
 
         private CompletableFuture<Response> carry(Request.Builder request) {
             long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
-            return forwarder.carry(request.build(), pass.grants(), receipt, Duration.ofMillis(timeoutMillis), thread);
+            return forwarder.carry(request.build(), pass.grants(), receipt, Duration.ofMillis(timeoutMillis), asker);
         }
 
         private static Reply reply(Outcome outcome) {

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.AdminJson;
+import dev.tidelock.server.api.AnswerBudget;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Liveness;
@@ -35,7 +36,10 @@ public final class Routes {
     private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
 
     /** A waiting put holds its body, its value and a copy on its way to the leader. */
-    final BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 10);
+    final BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 10, System::nanoTime);
+
+    /** An answer is copied a few times on its way. */
+    final AnswerBudget answers = new AnswerBudget(Runtime.getRuntime().maxMemory() / 16);
 
     private final Map<String, Route> routes = new HashMap<>();
     private final Gatekeeper gatekeeper;
@@ -81,7 +85,7 @@ public final class Routes {
                     POST,
                     pass -> acting(
                             PortRoutes.BODY_BYTES,
-                            receipt -> (body, thread) -> ports.call(name, body, pass, receipt, thread)));
+                            receipt -> (body, asker) -> ports.call(name, body, pass, receipt, asker)));
         }
         for (String name : admin.methods()) {
             Set<HttpMethod> methods = name.equals("status") ? Set.of(HttpMethod.GET, HttpMethod.POST) : POST;
@@ -127,10 +131,10 @@ public final class Routes {
         if (!receipt.mayBeLate()) {
             return new Endpoint(bodyBytes, handler);
         }
-        return new Endpoint(bodyBytes, (body, thread) -> {
+        return new Endpoint(bodyBytes, (body, asker) -> {
             var read = new CompletableFuture<ByteString>();
-            var _ = thread.schedule(() -> read.complete(body), CLOSE_READ_MILLIS, TimeUnit.MILLISECONDS);
-            return Cancellable.compose(read, late -> Cancellable.map(handler.answer(late, thread), Reply.class::cast));
+            var _ = asker.thread().schedule(() -> read.complete(body), CLOSE_READ_MILLIS, TimeUnit.MILLISECONDS);
+            return Cancellable.compose(read, late -> Cancellable.map(handler.answer(late, asker), Reply.class::cast));
         });
     }
 

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -27,17 +28,22 @@ final class Errand {
 
     private static final Duration WITHDRAWAL_PATIENCE = Duration.ofMillis(Integer.MAX_VALUE);
 
+    /** What a response may grow by from one try to the next. */
+    private static final int SLACK_BYTES = 1 << 10;
+
     private final Forwarder forwarder;
     private final Ports ports;
     private final Duration timeout;
     private final long deadlineNanos;
+    private final Asker asker;
     private final EventExecutor thread;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
 
     private Commission commission;
-    private @Nullable CompletableFuture<Response> attempt;
+    private @Nullable CompletableFuture<Delivery> attempt;
     private Runnable stopWatching = () -> {};
     private int attemptsEnded;
+    private int roomBytes = Asker.SMALL_ANSWER_BYTES;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
     private long sentNanos;
     private long offeredGeneration;
@@ -46,13 +52,14 @@ final class Errand {
     private boolean mayHaveHappened;
     private String obstacle = "the catalog did not answer";
 
-    Errand(Forwarder forwarder, Ports ports, Commission commission, Duration timeout, EventExecutor thread) {
+    Errand(Forwarder forwarder, Ports ports, Commission commission, Duration timeout, Asker asker) {
         this.forwarder = forwarder;
         this.ports = ports;
         this.commission = commission;
         this.timeout = timeout;
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
-        this.thread = thread;
+        this.asker = asker;
+        this.thread = asker.thread();
     }
 
     CompletableFuture<Response> start() {
@@ -74,11 +81,14 @@ final class Errand {
      */
     void withdraw() {
         if (everSent && commission.hasOperation()) {
-            var _ = new Errand(forwarder, ports, commission.withdrawal(), WITHDRAWAL_PATIENCE, thread).start();
+            var _ = new Errand(forwarder, ports, commission.withdrawal(), WITHDRAWAL_PATIENCE, asker).start();
         }
     }
 
     private void locate() {
+        if (roomBytes > Asker.SMALL_ANSWER_BYTES && !result.isDone()) {
+            asker.room().release();
+        }
         var _ = ports.locate(commission.client())
                 .whenCompleteAsync(
                         (route, thrown) -> {
@@ -101,13 +111,18 @@ final class Errand {
             var _ = ports.awaitLeader(route.shard(), "").thenRunAsync(this::locate, thread);
             return;
         }
+        if (!tryHold(roomBytes)) {
+            retry("this server has no memory for the answer just now");
+            return;
+        }
         obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
         long remaining = remainingNanos();
         sentNanos = System.nanoTime();
-        CompletableFuture<Response> sent = forwarder.ask(
+        CompletableFuture<Delivery> sent = forwarder.ask(
                 leader,
                 route,
                 commission.withTimes(remaining, timeout.toNanos() - remaining),
+                roomBytes,
                 Duration.ofNanos(remaining + GRACE_NANOS),
                 thread);
         attempt = sent;
@@ -115,10 +130,10 @@ final class Errand {
         int number = attemptsEnded;
         stopWatching = ports.onSuccessor(route.shard(), leader, () -> thread.execute(() -> followSuccessor(number)));
         var _ = sent.whenCompleteAsync(
-                (response, thrown) -> {
+                (delivery, thrown) -> {
                     if (number == attemptsEnded) {
                         endAttempt();
-                        heard(route, thrown == null ? response : null);
+                        heard(route, thrown == null ? delivery : null);
                     }
                 },
                 thread);
@@ -132,8 +147,9 @@ final class Errand {
         }
     }
 
-    private void heard(Route route, @Nullable Response response) {
-        if (response == null || response.hasRedirect() || response.equals(Exchange.NOT_HERE)) {
+    private void heard(Route route, @Nullable Delivery delivery) {
+        Response response = delivery == null ? null : delivery.response();
+        if (delivery == null || response == null || response.hasRedirect() || response.equals(Exchange.NOT_HERE)) {
             if (!Exchange.NOT_HERE.equals(response)) {
                 noteUnanswered();
             }
@@ -155,6 +171,8 @@ final class Errand {
                 && response.getNotCompletedCount() == 1
                 && response.getNotCompleted(0).hasRejected()) {
             failed(Failure.exception(response.getNotCompleted(0).getRejected()));
+        } else if (!commission.withdraws() && !(delivery.isWhole() && tryHold(delivery.bytes()))) {
+            fetchWithRoom(delivery);
         } else {
             if (!commission.withdraws()) {
                 forwarder
@@ -163,6 +181,19 @@ final class Errand {
             }
             result.complete(response);
         }
+    }
+
+    private boolean tryHold(int answerBytes) {
+        return answerBytes <= Asker.SMALL_ANSWER_BYTES
+                || asker.room().tryHold(commission.client().connector(), answerBytes);
+    }
+
+    /** The outcome is kept, so a repeat in the same generation gets it. */
+    private void fetchWithRoom(Delivery tooLarge) {
+        roomBytes = tooLarge.bytes() + SLACK_BYTES;
+        commission = commission.inGeneration(tooLarge.response().getOpened().getGeneration());
+        noteUnanswered();
+        locate();
     }
 
     /** A try that showed a generation may have been accepted, so the request belongs to that one from now on. */
@@ -209,7 +240,7 @@ final class Errand {
     }
 
     private void endAttempt() {
-        CompletableFuture<Response> ended = attempt;
+        CompletableFuture<Delivery> ended = attempt;
         attempt = null;
         attemptsEnded++;
         if (ended != null && !ended.isDone()) {

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
+import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
@@ -32,15 +33,15 @@ public final class Forwarder {
     }
 
     /**
-     * Carries out a request that begins with {@code open}, following the shard through failovers. Call it on {@code
-     * thread}, where the result completes too. Cancelling the result says that the client's connection
+     * Carries out a request that begins with {@code open}, following the shard through failovers. Call it on the asker's
+     * thread, where the result completes too. Cancelling the result says that the client's connection
      * has closed, which withdraws the request if this server was {@linkplain Network#liveness live}.
      *
      * <p>The result answers each operation. It fails with {@link Failure#UNAVAILABLE} if the outcome is unknown
      * shortly after the timeout, and with any other failure only if the request changed nothing.
      */
     public CompletableFuture<Response> carry(
-            Request request, Grants grants, Receipt receipt, Duration timeout, EventExecutor thread) {
+            Request request, Grants grants, Receipt receipt, Duration timeout, Asker asker) {
         PortClient client = PortClient.admit(request.getOpen(), grants);
         var batch = new Batch(request, client);
         if (!batch.rejected().isEmpty()) {
@@ -50,7 +51,7 @@ public final class Forwarder {
         if (!client.resume()) {
             commission = commission.inGeneration(generations.before(receipt, client));
         }
-        var errand = new Errand(this, ports, commission, timeout, thread);
+        var errand = new Errand(this, ports, commission, timeout, asker);
         CompletableFuture<Response> result = errand.start();
         var _ = result.whenComplete((_, _) -> {
             if (result.isCancelled() && network.liveness().isLive()) {
@@ -64,25 +65,27 @@ public final class Forwarder {
         return generations;
     }
 
-    /** One try at one server. */
-    CompletableFuture<Response> ask(
-            Server leader, Route route, Commission commission, Duration patience, EventExecutor thread) {
+    /** One try at one server. If that is this one, the response shares its values with the shard, and needs no room yet. */
+    CompletableFuture<Delivery> ask(
+            Server leader, Route route, Commission commission, int roomBytes, Duration patience, EventExecutor thread) {
         if (leader.id().equals(self)) {
-            return Exchange.run(ports, route, commission, thread);
+            return Cancellable.map(Exchange.run(ports, route, commission, thread), Delivery::whole);
         }
         return Cancellable.map(
-                service.call(leader.id(), commission.toBytes(), patience),
-                reply -> Commission.parse(Response.parser(), reply));
+                service.call(leader.id(), Delivery.afterNumber(roomBytes, commission.toBytes()), patience),
+                Delivery::read);
     }
 
-    private CompletableFuture<ByteString> serve(ByteString bytes) {
+    private CompletableFuture<ByteString> serve(ByteString request) {
+        int roomBytes = Delivery.leadingNumber(request);
+        ByteString bytes = request.substring(Integer.BYTES);
         // On one thread, a withdrawal cannot overtake its request.
         EventExecutor thread = network.threadFor(Commission.ticketOf(bytes));
         return Cancellable.map(
                 Cancellable.compose(
                         CompletableFuture.supplyAsync(() -> Commission.read(bytes), thread),
                         commission -> serve(commission, thread)),
-                Response::toByteString);
+                response -> Delivery.within(roomBytes, response).toBytes());
     }
 
     private CompletableFuture<Response> serve(Commission commission, EventExecutor thread) {

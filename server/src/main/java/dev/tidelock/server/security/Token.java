@@ -17,8 +17,13 @@ public record Token(String text, String id, Instant expires, Grants grants) {
     /** Names the format of the claims, and changes when they do. */
     static final String AUDIENCE = "tidelock.v1";
 
+    private static final int LONGEST_BYTES = 32 << 10;
+
+    /** What a server must accept of one request's headers. */
+    public static final int HEADER_BYTES = LONGEST_BYTES + (16 << 10);
+
     static Token sign(Grants grants, Instant expires, Algorithm signer) {
-        return of(JWT.decode(JWT.create()
+        Token token = of(JWT.decode(JWT.create()
                 .withAudience(AUDIENCE)
                 .withJWTId(UUID.randomUUID().toString())
                 .withExpiresAt(expires)
@@ -27,6 +32,12 @@ public record Token(String text, String id, Instant expires, Grants grants) {
                 .withClaim("take", grants.take())
                 .withClaim("admin", grants.admin())
                 .sign(signer)));
+        if (token.text().length() > LONGEST_BYTES) {
+            throw new IllegalArgumentException(
+                    "the token would have " + token.text().length() + " bytes; the limit is " + LONGEST_BYTES
+                            + ". A pattern with * can stand for many names.");
+        }
+        return token;
     }
 
     static Token of(DecodedJWT jwt) {

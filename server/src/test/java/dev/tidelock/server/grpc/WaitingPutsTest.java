@@ -2,9 +2,13 @@ package dev.tidelock.server.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.NotCompleted;
+import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Response;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WaitingPutsTest {
@@ -14,10 +18,10 @@ class WaitingPutsTest {
 
     @Test
     void pastTheBudgetOnlyStreamsThatHoldMuchAreHeldBackUntilTheyAreAnswered() {
-        greedy.add(10, budget.limitBytes());
+        greedy.add(puts(10), budget.limitBytes());
         assertThat(greedy.hasRoom()).isTrue();
-        greedy.add(20, budget.limitBytes());
-        modest.add(1, WaitingPuts.ASSURED_BYTES);
+        greedy.add(puts(11), budget.limitBytes());
+        modest.add(puts(1), WaitingPuts.ASSURED_BYTES);
         assertThat(modest.hasRoom()).isTrue();
 
         greedy.answered(Response.newBuilder()
@@ -25,9 +29,37 @@ class WaitingPutsTest {
                 .build());
         assertThat(greedy.hasRoom()).isFalse();
         greedy.answered(Response.newBuilder()
-                .addNotCompleted(NotCompleted.newBuilder().setSeq(20).setUnknown("timeout"))
+                .addNotCompleted(NotCompleted.newBuilder().setSeq(11).setUnknown("timeout"))
                 .build());
         assertThat(greedy.hasRoom()).isTrue();
         assertThat(budget.usedBytes()).hasValue(WaitingPuts.ASSURED_BYTES);
+    }
+
+    @Test
+    void aStreamIsReadWhileItsNextPutIsMissing() {
+        greedy.answered(Response.newBuilder()
+                .setOpened(Opened.newBuilder().setNextSeq(1))
+                .build());
+        greedy.add(puts(1), 10);
+        greedy.add(puts(2), 10);
+        greedy.add(puts(3), 2 * budget.limitBytes());
+        greedy.answered(Response.newBuilder()
+                .addNotCompleted(NotCompleted.newBuilder().setSeq(2).setUnknown("an earlier seq is still waiting"))
+                .build());
+        assertThat(greedy.hasRoom()).isFalse();
+
+        greedy.answered(Response.newBuilder()
+                .addCompleted(Completed.newBuilder().setFirstSeq(1).addSteps(1))
+                .build());
+        assertThat(greedy.hasRoom()).isTrue();
+        greedy.add(puts(4), 10);
+        assertThat(greedy.hasRoom()).isTrue();
+        greedy.add(puts(2), 10);
+        assertThat(greedy.hasRoom()).isFalse();
+    }
+
+    private static List<Puts> puts(long seq) {
+        return List.of(
+                Puts.newBuilder().setFirstSeq(seq).addValues(ByteString.EMPTY).build());
     }
 }

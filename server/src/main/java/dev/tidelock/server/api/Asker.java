@@ -1,0 +1,13 @@
+package dev.tidelock.server.api;
+
+import io.netty.util.concurrent.EventExecutor;
+
+/**
+ * The connection that waits for the answer to a single request.
+ *
+ * @param room for a large answer; the connection releases it once that is written
+ */
+public record Asker(EventExecutor thread, AnswerBudget.Claim room) {
+    /** An answer up to this size needs no room, as it costs no more than its connection. */
+    public static final int SMALL_ANSWER_BYTES = 16 << 10;
+}

@@ -1,0 +1,28 @@
+package dev.tidelock.server.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+
+/**
+ * Tells a client that reads slowly from one that has stopped. It stands next to a connection's socket, to which large
+ * answers are passed piece by piece as the client takes them in.
+ */
+public final class Outlet extends ChannelOutboundHandlerAdapter {
+    /** Pings and heartbeats are smaller, and fit even if nobody reads. */
+    private static final int PIECE_BYTES = 4 << 10;
+
+    volatile long movedAtNanos = System.nanoTime();
+
+    /** What the connection's answers hold of an {@link AnswerBudget}, which guards this. */
+    long heldBytes;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        if (message instanceof ByteBuf piece && piece.readableBytes() >= PIECE_BYTES) {
+            movedAtNanos = System.nanoTime();
+        }
+        var _ = context.write(message, promise);
+    }
+}
