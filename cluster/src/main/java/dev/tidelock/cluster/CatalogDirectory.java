@@ -139,4 +139,9 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     public CompletableFuture<Boolean> refresh() {
         return follower.refresh();
     }
+
+    @Override
+    public CompletableFuture<Boolean> confirm() {
+        return follower.confirm();
+    }
 }

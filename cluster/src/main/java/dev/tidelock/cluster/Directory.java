@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where things are, as far as this server knows. Lookups never block, and any thread may make them. */
 public interface Directory {
-    /** Null if no such port is deployed. Call {@link #refresh} and look again before telling a client so. */
+    /** Null if no such port is deployed. Call {@link #confirm} and look again before telling a client so. */
     @Nullable
     Route port(String connector, String port);
 
@@ -59,6 +59,14 @@ public interface Directory {
      * is whether the catalog's leader answered: if not, a port that is missing here may well exist.
      */
     CompletableFuture<Boolean> refresh();
+
+    /**
+     * As {@link #refresh}, but slower and sure: a leader that has just been replaced may answer that, and not this. Only
+     * after true may a client be told that a port does not exist.
+     */
+    default CompletableFuture<Boolean> confirm() {
+        return refresh();
+    }
 
     /**
      * Where a port runs. While its connector is being changed, the shard answers {@code NO_SUCH_PORT}: a client

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.model.PlacementRule;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +43,23 @@ class CatalogFaultTest {
                 assertThatThrownBy(() -> cluster.deploy("other", Traffic.CONNECTOR))
                         .hasMessageContaining("the catalog has no leader");
             }
+        }
+    }
+
+    @Test
+    void aLeaderThatCannotCommitDeniesNothing() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            String id = Objects.requireNonNull(cluster.awaitWhole().catalog().leader());
+            Member leader = cluster.member(id);
+            TestCluster.await(() -> leader.directory().confirm().join(), sure -> sure);
+
+            cluster.crash(Stream.of("a1", "b1", "c1")
+                    .filter(other -> !other.equals(id))
+                    .toArray(String[]::new));
+
+            assertThat(leader.directory().confirm().join()).isFalse();
+            assertThatThrownBy(() -> leader.admin().describe(new Describe("unheard-of")))
+                    .hasMessageContaining("cannot reach the catalog");
         }
     }
 

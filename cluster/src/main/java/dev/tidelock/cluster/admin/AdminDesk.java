@@ -124,7 +124,7 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Status.Reply status(Status request) {
-        Catalog catalog = fresh();
+        Catalog catalog = request.connector() == null ? fresh() : sureOf(request.connector());
         List<Deployment> deployments = request.connector() == null
                 ? catalog.deployments().stream()
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
@@ -168,7 +168,7 @@ public final class AdminDesk implements ClusterAdmin {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST, "a port is written CONNECTOR/PORT, not '" + port + "'");
         }
-        Catalog catalog = fresh();
+        Catalog catalog = sureOf(port.substring(0, slash));
         Deployment deployment = catalog.requireDeployed(port.substring(0, slash));
         Inquiry inquiry = new Inquiry(catalog, deployment, calls, leaderCalls, leaders);
         return new Why.Reply(port, inquiry.causes(port.substring(slash + 1)));
@@ -176,18 +176,19 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Inspect.Reply inspect(Inspect request) {
-        return inspector.inspect(fresh().requireDeployed(request.connector()), request);
+        return inspector.inspect(sureOf(request.connector()).requireDeployed(request.connector()), request);
     }
 
     @Override
     public Describe.Reply describe(Describe request) {
-        Catalog catalog = fresh();
+        Catalog catalog = sureOf(request.connector());
         return inspector.describe(catalog, catalog.requireDeployed(request.connector()));
     }
 
     @Override
     public Runnable trace(Trace request, Consumer<Trace.Step> listener) {
-        String connector = fresh().requireDeployed(request.connector()).name();
+        String connector =
+                sureOf(request.connector()).requireDeployed(request.connector()).name();
         return new Tracer(connector, view, calls, leaderCalls, listener).start();
     }
 
@@ -202,6 +203,15 @@ public final class AdminDesk implements ClusterAdmin {
                 patience);
         fresh();
         return reply;
+    }
+
+    /** A catalog that has the connector, or that shows for certain that it is not deployed. */
+    private Catalog sureOf(String connector) {
+        if (fresh().deployed(connector) == null && !Waiting.result(follower.confirm())) {
+            throw Waiting.unavailable(
+                    "this server does not know the connector '" + connector + "', and cannot reach the catalog");
+        }
+        return view.get();
     }
 
     private Catalog fresh() {

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.api.Balance;
@@ -63,6 +64,9 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Balance, Balance.Reply> BALANCE =
             new Method<>("balancer", Balance.class, Balance.Reply.class);
 
+    /** Asks for the catalog after a version. The answer waits for a commit, which a former leader cannot make. */
+    static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
+
     /** Records that a shard has been forced to go on with its survivors. */
     public static final Method<Regrouping.Force, Boolean> FORCED =
             new Method<>("forced", Regrouping.Force.class, Boolean.class);
@@ -122,6 +126,10 @@ public final class Controller implements Copy.CatalogDuty {
                 MOVE,
                 request -> Subject.connector(request.connector()),
                 (term, request) -> term.moves().answer(request));
+        serve(CONFIRM, (term, version) -> {
+            term.writer().confirm();
+            return view.deltaSince(version);
+        });
         serve(TOP, (term, _) -> term.balancing().top());
         serveChange(
                 BALANCE,

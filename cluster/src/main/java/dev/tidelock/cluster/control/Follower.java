@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,14 +56,12 @@ public final class Follower {
     private final Leaders leaders;
     private final Copies copies;
     private final Founding founding;
+    private final SharedLook refreshes;
+    private final SharedLook confirmations;
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
 
     /** Whether this server started with an empty folder, and has not been let in since. */
     private volatile boolean newcomer;
-
-    // Guarded by this. A refresh must begin after it was asked for, so callers share the next one, not the running one.
-    private @Nullable CompletableFuture<Boolean> nextRefresh;
-    private boolean refreshing;
 
     public Follower(
             MemberConfig config, Transport transport, Calls calls, CatalogView view, Leaders leaders, Copies copies) {
@@ -73,6 +70,8 @@ public final class Follower {
         this.view = view;
         this.leaders = leaders;
         this.copies = copies;
+        refreshes = new SharedLook(calls, REFRESH_PATIENCE, this::fetchLatest);
+        confirmations = new SharedLook(calls, FETCH_TIMEOUT.multipliedBy(2), this::fetchConfirmed);
         founding = new Founding(config, transport, calls, view, leaders, this::heartbeat);
     }
 
@@ -205,23 +204,25 @@ public final class Follower {
     }
 
     /** See {@link dev.tidelock.cluster.Directory#refresh}. */
-    public synchronized CompletableFuture<Boolean> refresh() {
-        CompletableFuture<Boolean> shared = nextRefresh;
-        if (shared == null) {
-            shared = new CompletableFuture<Boolean>()
-                    .completeOnTimeout(false, REFRESH_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-            nextRefresh = shared;
-        }
-        if (!refreshing) {
-            refreshing = true;
-            var _ = calls.background(this::refreshWhileAsked);
-        }
-        return shared.copy();
+    public CompletableFuture<Boolean> refresh() {
+        return refreshes.ask();
     }
 
-    private void refreshWhileAsked() {
-        for (CompletableFuture<Boolean> asked; (asked = takeRefresh()) != null; ) {
-            asked.complete(fetchLatest());
+    /** See {@link dev.tidelock.cluster.Directory#confirm}. */
+    public CompletableFuture<Boolean> confirm() {
+        return confirmations.ask();
+    }
+
+    private boolean fetchConfirmed() {
+        String leader = leaders.leader(Shard.CATALOG);
+        try {
+            if (leader != null) {
+                view.merge(calls.call(leader, Controller.CONFIRM, view.get().version(), FETCH_TIMEOUT));
+            }
+            return leader != null;
+        } catch (ClusterException e) {
+            leaders.doubt(Shard.CATALOG);
+            return false;
         }
     }
 
@@ -240,13 +241,6 @@ public final class Follower {
     private @Nullable String recentLeader() {
         String leader = leaders.leader(Shard.CATALOG);
         return leaders.confirmedWithin(Shard.CATALOG, Duration.ofMillis(500)) ? leader : null;
-    }
-
-    private synchronized @Nullable CompletableFuture<Boolean> takeRefresh() {
-        CompletableFuture<Boolean> asked = nextRefresh;
-        nextRefresh = null;
-        refreshing = asked != null;
-        return asked;
     }
 
     static <T> T anyOf(List<T> choices) {

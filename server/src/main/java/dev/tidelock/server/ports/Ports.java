@@ -60,22 +60,27 @@ public final class Ports {
     }
 
     private CompletableFuture<Route> locateAfresh(PortClient client) {
-        return directory.refresh().thenApply(caughtUp -> {
-            Route route = directory.port(client.connector(), client.port());
-            if (route != null) {
-                return permitted(client, route);
-            }
-            if (!caughtUp) {
-                throw Failure.UNAVAILABLE.because(
-                        "this server does not know the port '" + client.address() + "', and cannot reach the catalog");
-            }
-            // A repeat still gets its outcome. A client that resumes has none to make.
-            Route closed = client.resume() ? null : directory.closedPort(client.connector(), client.port());
-            if (closed == null) {
-                throw missing(client);
-            }
-            return permitted(client, closed);
-        });
+        return directory
+                .refresh()
+                .thenCompose(answered -> answered && directory.port(client.connector(), client.port()) == null
+                        ? directory.confirm()
+                        : CompletableFuture.completedFuture(answered))
+                .thenApply(caughtUp -> {
+                    Route route = directory.port(client.connector(), client.port());
+                    if (route != null) {
+                        return permitted(client, route);
+                    }
+                    if (!caughtUp) {
+                        throw Failure.UNAVAILABLE.because("this server does not know the port '" + client.address()
+                                + "', and cannot reach the catalog");
+                    }
+                    // A repeat still gets its outcome. A client that resumes has none to make.
+                    Route closed = client.resume() ? null : directory.closedPort(client.connector(), client.port());
+                    if (closed == null) {
+                        throw missing(client);
+                    }
+                    return permitted(client, closed);
+                });
     }
 
     ApiException missing(PortClient client) {
