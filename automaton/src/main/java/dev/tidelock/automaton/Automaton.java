@@ -46,6 +46,9 @@ public interface Automaton {
     /** As {@link #explain(int)}, or it throws {@link Patience.RanOut}. */
     List<Obstacle> explain(int end, Patience patience);
 
+    /** Whether an item could flow through both ends if only the second became ready. It may throw {@link Patience.RanOut}. */
+    boolean lacksOnly(int end, int other, Patience patience);
+
     /** Explains other ends. Any thread may do so at any time. */
     List<Obstacle> explain(int end, Ends seen, Patience patience);
 }

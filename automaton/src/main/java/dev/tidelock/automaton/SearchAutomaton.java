@@ -78,15 +78,24 @@ final class SearchAutomaton implements Automaton {
 
     @Override
     public List<Obstacle> explain(int end, Patience patience) {
-        if (explainer == null) {
-            explainer = new Explainer(circuit, ends);
-        }
-        return explainer.explain(end, patience);
+        return explainer().explain(end, patience);
+    }
+
+    @Override
+    public boolean lacksOnly(int end, int other, Patience patience) {
+        return explainer().lacksOnly(end, other, patience);
     }
 
     @Override
     public List<Obstacle> explain(int end, Ends others, Patience patience) {
         return new Explainer(circuit, others).explain(end, patience);
+    }
+
+    private Explainer explainer() {
+        if (explainer == null) {
+            explainer = new Explainer(circuit, ends);
+        }
+        return explainer;
     }
 
     private void wakeOrigins() {

@@ -28,6 +28,9 @@ public abstract class LiveEnd {
     /** Its number in the region's automaton, or -1 if that has not been built over it. */
     public int viewIndex = -1;
 
+    /** A higher fragment has reserved it, so no step that is planned here may use it or rely on it. */
+    public boolean leftToParent;
+
     /** When this leader last put it in a step. A lossy sink that always accepts has waited since then. */
     public long servedTicket;
 

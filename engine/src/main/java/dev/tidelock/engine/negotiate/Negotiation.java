@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers}, {@link Subtree} and {@link Claims} bring
- * together what the fragments can do, and the {@link Planner} finds steps in it.
+ * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers}, {@link Subtree}, {@link Claims} and {@link
+ * Reservations} bring together what the fragments can do, and the {@link Planner} finds steps in it.
  */
 public final class Negotiation {
     final Region region;
@@ -23,6 +23,7 @@ public final class Negotiation {
     final Subtree subtree;
     final Offers offers;
     final Claims claims;
+    final Reservations reservations;
 
     private final Planner planner;
     private @Nullable View view;
@@ -35,6 +36,7 @@ public final class Negotiation {
         this.subtree = new Subtree(this);
         this.offers = new Offers(this);
         this.claims = new Claims(this);
+        this.reservations = new Reservations(this);
         this.planner = new Planner(region, commit.coordinator);
     }
 
@@ -61,6 +63,7 @@ public final class Negotiation {
     }
 
     public void plan() {
+        reservations.noteActivity();
         if (region.part.isRunning() && !claims.isYielding() && planner.plan(view())) {
             region.schedule();
         }
@@ -121,6 +124,11 @@ public final class Negotiation {
             case CLAIM -> {
                 if (neighbour == tree.parent()) {
                     claims.receive(message.getClaim());
+                }
+            }
+            case RESERVATION -> {
+                if (neighbour == tree.parent()) {
+                    reservations.receive(message.getReservation());
                 }
             }
             default -> throw new IllegalArgumentException("not a message for a region: " + message.getBodyCase());

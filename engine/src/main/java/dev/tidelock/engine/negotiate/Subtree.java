@@ -100,5 +100,6 @@ final class Subtree {
         }
         negotiation.offers.reportPieces();
         negotiation.dropView();
+        negotiation.reservations.notePieces();
     }
 }

@@ -133,6 +133,7 @@ final class Tree {
             if (newParent) {
                 region.context.count(Counter.TREE_CHANGES);
                 negotiation.offers.restart();
+                negotiation.reservations.receive(Messages.Reservation.getDefaultInstance());
             }
         }
     }

@@ -73,7 +73,7 @@ final class View implements Ends {
 
     @Override
     public boolean ready(int end) {
-        return ends[end].isReadyFor(self);
+        return !ends[end].leftToParent && ends[end].isReadyFor(self);
     }
 
     @Override
@@ -88,7 +88,7 @@ final class View implements Ends {
 
     @Override
     public boolean certain(int end) {
-        return ends[end].admits(self) && ends[end].isCertain();
+        return !ends[end].leftToParent && ends[end].admits(self) && ends[end].isCertain();
     }
 
     @Override

@@ -87,6 +87,28 @@ class DistanceTest {
         assertThat(reader.taken).containsExactly(item(7));
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, b, 2", "a, b, 150", "b, a, 150", "b, c, 20", "b, c, 150"})
+    void noYoungerPutPassesOneThatWaitsAtAnotherSite(String idle, String busy, int roundTripMillis) {
+        Lockstep cluster = new Lockstep(
+                "(pa, pb, pc, ta, tb, tc) { xrouter(pa, ta, tb, tc) xrouter(pb, ta, tb, tc) xrouter(pc, ta, tb, tc) }",
+                "pa=0 ta=0 pb=1 tb=1 pc=2 tc=2");
+        Service reader = cluster.open("t" + busy);
+        cluster.spread(roundTripMillis);
+        cluster.open("p" + idle).put(item(1));
+        cluster.run(1000);
+        cluster.open("p" + busy).put(item(2));
+        cluster.run(1000);
+
+        reader.take();
+        cluster.run(1000);
+        assertThat(reader.taken).containsExactly(item(1));
+
+        reader.take();
+        cluster.run(5);
+        assertThat(reader.taken).as("the next step is local again").containsExactly(item(1), item(2));
+    }
+
     @Test
     void theOldestWriterStaysFirstIfItsCoordinatorFallsInItsStep() {
         Lockstep cluster = new Lockstep(MERGER, "in=1 other=0 out=0");
