@@ -13,6 +13,8 @@ const SUSPECT_TICKS = 400 / TICK_MS;
 /** A machine that lost power closed nothing. Once it is back, it resets the connection only if sent something. */
 const PING_AGAIN_TICKS = 1_000 / TICK_MS;
 const ABANDON_TICKS = 10_000 / TICK_MS;
+/** A partition may have left an old connection in TCP's back-off, so it has only this long to greet a new stream. */
+const GREETING_TICKS = 1_000 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
 /** A link with this many outcomes in that time is busy. */
 const STANDBY_TICKS = 2_000 / TICK_MS;
@@ -41,6 +43,8 @@ interface Stream {
   readonly address: string;
   readonly channel: Client;
   readonly call: Call;
+  /** On an old connection, and not yet greeted. */
+  unproven: boolean;
   quietTicks: number;
   writes: number;
   dropped: boolean;
@@ -113,7 +117,7 @@ export class Link {
     }
     for (const other of this.#streams.values()) {
       if (other !== stream) other.quietTicks++;
-      if (other.quietTicks >= ABANDON_TICKS) this.#broke(other, "no answer");
+      if (other.quietTicks >= (other.unproven ? GREETING_TICKS : ABANDON_TICKS)) this.#broke(other, "no answer");
     }
     const roundMs = this.#searchTicks < EAGER_SEARCH_TICKS ? 75 : 250;
     if (this.#searchTicks++ % (roundMs / TICK_MS) === 0) {
@@ -166,8 +170,12 @@ export class Link {
   }
 
   #openStream(address: string): void {
-    const stream: Stream = { address, ...this.#servers.call(address), quietTicks: 0, writes: 0, dropped: false };
+    const unproven = this.#everOpened && this.#servers.isConnected(address);
+    const stream: Stream = { address, unproven, ...this.#servers.call(address), quietTicks: 0, writes: 0, dropped: false };
     this.#streams.set(address, stream);
+    stream.call.on("metadata", () => {
+      stream.unproven = false;
+    });
     stream.call.on("data", (response: Response) => this.#onMessage(stream, response));
     // The end of a stream may be reported ahead of its last messages, which say where to go or why to stop.
     stream.call.on("error", (error: StatusObject) => setImmediate(() => this.#onClose(stream, error)));

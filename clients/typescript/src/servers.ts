@@ -90,6 +90,10 @@ export class Servers {
     return this.#troubledAtMs.has(address);
   }
 
+  isConnected(address: string): boolean {
+    return this.#channels.get(address)?.getChannel().getConnectivityState(false) === connectivityState.READY;
+  }
+
   mayDial(address: string): boolean {
     const since = this.#troubledAtMs.get(address);
     return since === undefined || this.#channels.has(address) || performance.now() - since >= REDIAL_MS;

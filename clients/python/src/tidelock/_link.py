@@ -22,6 +22,8 @@ _SUSPECT_TICKS = ticks(0.4)
 # A machine that lost power closed nothing. Once it is back, it resets the connection only if sent something.
 _PING_AGAIN_TICKS = ticks(1)
 _ABANDON_TICKS = ticks(10)
+# A partition may have left an old connection in TCP's back-off, so it has only this long to greet a new stream.
+_GREETING_TICKS = ticks(1)
 _EAGER_SEARCH_TICKS = ticks(2)
 # A link with this many outcomes in that time is busy.
 _STANDBY_TICKS = ticks(2)
@@ -101,7 +103,7 @@ class Link:
         for other in list(self._streams.values()):
             if other is not stream:
                 other.quiet_ticks += 1
-            if other.quiet_ticks >= _ABANDON_TICKS:
+            if other.quiet_ticks >= (_GREETING_TICKS if self._ever_opened and other.unproven else _ABANDON_TICKS):
                 self._broke(other, "no answer")
         if self._search_ticks % ticks(0.075 if self._search_ticks < _EAGER_SEARCH_TICKS else 0.25) == 0:
             self._asked.clear()

@@ -33,6 +33,8 @@ class Stream:
         self.address = address
         self.channel = servers.channel(address)
         self.quiet_ticks = 0
+        # On an old connection, and not yet greeted.
+        self.unproven = self.channel.grpc.get_state() is grpc.ChannelConnectivity.READY
         self.dropped = False
         self.wake = asyncio.Event()
         self._owner = owner
@@ -69,6 +71,8 @@ class Stream:
 
     async def _read(self) -> None:
         try:
+            await self._call.initial_metadata()
+            self.unproven = False
             while (response := await self._call.read()) is not grpc.aio.EOF and not self.dropped:
                 self._owner.on_message(self, response)
             self._owner.on_close(self, None, "the server ended the stream")
