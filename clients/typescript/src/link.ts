@@ -171,7 +171,14 @@ export class Link {
 
   #openStream(address: string): void {
     const unproven = this.#everOpened && this.#servers.isConnected(address);
-    const stream: Stream = { address, unproven, ...this.#servers.call(address), quietTicks: 0, writes: 0, dropped: false };
+    const stream: Stream = {
+      address,
+      unproven,
+      ...this.#servers.call(address),
+      quietTicks: 0,
+      writes: 0,
+      dropped: false,
+    };
     this.#streams.set(address, stream);
     stream.call.on("metadata", () => {
       stream.unproven = false;
