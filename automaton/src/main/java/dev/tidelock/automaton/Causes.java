@@ -15,6 +15,7 @@ final class Causes {
     private final IntList levels = new IntList();
     private final IntList stack = new IntList();
     private int analysis;
+    private int blamedUpTo;
 
     static int decision(int level) {
         return -level;
@@ -51,6 +52,7 @@ final class Causes {
     void beginAnalysis() {
         analysis++;
         levels.clear();
+        blamedUpTo = 0;
     }
 
     void blame(int cause) {
@@ -78,8 +80,16 @@ final class Causes {
         }
     }
 
+    void blameUpTo(int level) {
+        blamedUpTo = Math.max(blamedUpTo, level);
+    }
+
+    int blamedUpTo() {
+        return blamedUpTo;
+    }
+
     boolean blamed(int level) {
-        return level < levelVisits.size() && levelVisits.get(level) == analysis;
+        return level <= blamedUpTo || (level < levelVisits.size() && levelVisits.get(level) == analysis);
     }
 
     void copyBlamedBelow(int level, IntList target) {

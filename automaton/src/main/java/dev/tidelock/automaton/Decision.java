@@ -8,6 +8,9 @@ final class Decision {
     /** The earlier levels that had a part in the failure of the alternatives tried so far. */
     final IntList blamed = new IntList();
 
+    /** All levels up to this one count as blamed too. */
+    int blamesUpTo;
+
     /** Why this decision must be made, and has no other alternatives. */
     int cause;
 
@@ -58,6 +61,7 @@ final class Decision {
     private void begin(int firstAtom, int servedNeed, int decisionCause) {
         flow.colouring.save(mark);
         blamed.clear();
+        blamesUpTo = 0;
         untried.clear();
         atom = firstAtom;
         need = servedNeed;

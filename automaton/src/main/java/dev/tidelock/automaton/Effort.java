@@ -9,7 +9,7 @@ package dev.tidelock.automaton;
 final class Effort {
     private static final int UNITS_BETWEEN_QUESTIONS = 1024;
     private static final int UNITS_WITHOUT_ROOM = 16_384;
-    private static final long NANOS_PER_UNIT = 30;
+    static final long NANOS_PER_UNIT = 30;
     private static final int BYTES_READ_PER_UNIT = 4;
 
     private Patience patience = Patience.ENDLESS;

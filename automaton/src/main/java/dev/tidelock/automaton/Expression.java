@@ -4,12 +4,15 @@ import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
+import dev.cel.common.types.CelKind;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Value;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled CEL expression over items. Any thread may use it. */
@@ -21,6 +24,9 @@ final class Expression {
 
     /** The library takes over a kilobyte of stack for each level of a value. */
     private static final int SHALLOW_LEVELS = 64;
+
+    private static final Set<CelKind> SCALARS = EnumSet.of(CelKind.BOOL, CelKind.INT, CelKind.DOUBLE, CelKind.STRING);
+    private static final Set<CelKind> BEYOND_JSON = EnumSet.of(CelKind.TIMESTAMP, CelKind.DURATION, CelKind.BYTES);
 
     /** What is done with a result, on the stack that suits its depth. */
     private interface Finish<T> {
@@ -37,12 +43,16 @@ final class Expression {
     /** Whether it needs a {@link LargeStack} whatever its items are. */
     private final boolean deep;
 
+    private final boolean mayExceedJson;
+
     Expression(String text, List<String> variables, CelAbstractSyntaxTree tree, CelRuntime.Program program) {
         this.text = text;
         this.variables = variables;
         this.program = program;
         syntax = tree.getExpr();
         tariff = Meter.tariff(syntax);
+        mayExceedJson = !SCALARS.contains(tree.getResultType().kind())
+                && tree.getTypeMap().values().stream().anyMatch(type -> BEYOND_JSON.contains(type.kind()));
         shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(syntax) : null;
         deep = CelNavigableExpr.fromExpr(syntax)
                         .allNodes()
@@ -66,6 +76,10 @@ final class Expression {
 
     String text() {
         return text;
+    }
+
+    boolean mayExceedJson() {
+        return mayExceedJson;
     }
 
     /** Equalities between arguments that must all hold for the result to be true. */

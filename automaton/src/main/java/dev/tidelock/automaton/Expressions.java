@@ -14,6 +14,7 @@ import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.types.SimpleType;
 import dev.cel.compiler.CelCompilerBuilder;
+import dev.cel.parser.CelMacro;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.tidelock.model.Value;
@@ -31,9 +32,11 @@ public final class Expressions {
     private static final int MAX_CHARACTERS = 4096;
     private static final int MAX_NESTING = 64;
     private static final int MAX_ITERATIONS = 10_000;
-    private static final int MAX_CACHED = 10_000;
 
-    private static final Cel CEL = CelFactory.plannerCelBuilder()
+    /** A compiled expression takes up to a few hundred bytes for each character. */
+    private static final int MAX_CACHED_CHARACTERS = 500_000;
+
+    private static final Cel CEL = Operators.install(CelFactory.plannerCelBuilder())
             .setOptions(CelOptions.current()
                     .enableHeterogeneousNumericComparisons(true)
                     .maxExpressionCodePointSize(MAX_CHARACTERS)
@@ -41,11 +44,15 @@ public final class Expressions {
                     .comprehensionMaxIterations(MAX_ITERATIONS)
                     .maxRegexProgramSize(MAX_REGEX_INSTRUCTIONS)
                     .build())
-            .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
+            .addMacros(CelStandardMacro.STANDARD_MACROS.stream()
+                    .map(macro -> untyped(macro.getDefinition()))
+                    .toList())
             .build();
 
-    private static final Cache<Source, Expression> COMPILED =
-            CacheBuilder.newBuilder().maximumSize(MAX_CACHED).build();
+    private static final Cache<Source, Expression> COMPILED = CacheBuilder.newBuilder()
+            .maximumWeight(MAX_CACHED_CHARACTERS)
+            .weigher((Source source, Expression _) -> 20 + source.expression().length())
+            .build();
 
     private record Source(String expression, List<String> variables) {}
 
@@ -59,6 +66,11 @@ public final class Expressions {
         } catch (IllegalArgumentException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Whether a valid expression may give what JSON has no type for: a timestamp, a duration or bytes. */
+    public static boolean mayExceedJson(String expression, List<String> variables) {
+        return compile(expression, variables).mayExceedJson();
     }
 
     /** Loads the library, which the first expression to be compiled and the first to be run would wait for. */
@@ -95,6 +107,20 @@ public final class Expressions {
                 .allNodes()
                 .forEach(node -> screen(node.expr().callOrDefault()));
         return new Expression(source.expression(), source.variables(), tree, CEL.createProgram(tree));
+    }
+
+    /**
+     * Gives a macro's variable no type, as an item has none. Otherwise each {@code .map(x, {x: x})} doubles the size of a
+     * type, and nothing can stop the check.
+     */
+    private static CelMacro untyped(CelMacro macro) {
+        return macro.isReceiverStyle()
+                ? CelMacro.newReceiverMacro(
+                        macro.getFunction(),
+                        macro.getArgumentCount(),
+                        (factory, range, arguments) -> macro.getExpander()
+                                .expandMacro(factory, factory.newGlobalCall("dyn", range), arguments))
+                : macro;
     }
 
     /** The library compiles a constant pattern when it makes the program. {@link Meter} screens the others. */

@@ -13,6 +13,10 @@ final class IntList {
         return size;
     }
 
+    int capacity() {
+        return items.length;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }

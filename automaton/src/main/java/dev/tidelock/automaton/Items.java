@@ -207,7 +207,7 @@ final class Items {
                 }
                 yield parser.getLongValue();
             }
-            // Adding zero turns -0.0 into 0.0. The library would order it below the int 0.
+            // Adding zero turns -0.0 into 0.0, so that items which are the same give the same results.
             case VALUE_NUMBER_FLOAT -> parser.getDoubleValue() + 0.0;
             case VALUE_STRING -> parser.getText();
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
@@ -229,9 +229,7 @@ final class Items {
     /** Compares two values but for their contents, which it adds to {@code pairs}. */
     private static boolean sameOutside(Object left, Object right, Deque<Object> pairs) {
         return switch (left) {
-            case Long whole when right instanceof Double real -> sameNumbers(whole, real);
-            case Double real when right instanceof Long whole -> sameNumbers(whole, real);
-            case Double real when right instanceof Double other -> real.doubleValue() == other.doubleValue();
+            case Number number -> right instanceof Number other && Operators.sameNumber(number, other);
             case List<?> list
             when right instanceof List<?> other && list.size() == other.size() -> {
                 for (int i = 0; i < list.size(); i++) {
@@ -251,10 +249,6 @@ final class Items {
             case List<?> _, Map<?, ?> _ -> false;
             default -> left.equals(right);
         };
-    }
-
-    private static boolean sameNumbers(long whole, double real) {
-        return Double.isFinite(real) && BigDecimal.valueOf(whole).compareTo(new BigDecimal(real)) == 0;
     }
 
     private static void write(@Nullable Object result, JsonGenerator json, ByteString.Output bytes) throws IOException {

@@ -38,7 +38,7 @@ final class Meter implements CelEvaluationListener {
     /**
      * What is special in one expression, by the ids of its parts.
      *
-     * @param free those whose results are not walked: what is only looked into, and a macro's growing result
+     * @param free those whose results are not walked: what is only looked into or passed on, and a macro's growing result
      * @param searches the calls that search a text, by the operand that is evaluated last
      */
     record Tariff(Set<Long> free, Map<Long, CelExpr.CelCall> searches) {}
@@ -76,7 +76,8 @@ final class Meter implements CelEvaluationListener {
                 searches.put((sought.getKind() == CelExpr.ExprKind.Kind.CONSTANT ? subject(call) : sought).id(), call);
             } else if (LOOK_UPS.contains(call.function())) {
                 free.add(subject(call).id());
-            } else if (accumulators.contains(expression.identOrDefault().name())
+            } else if (call.function().equals("dyn")
+                    || accumulators.contains(expression.identOrDefault().name())
                     || call.args().stream()
                             .anyMatch(argument -> accumulators.contains(
                                     argument.identOrDefault().name()))) {

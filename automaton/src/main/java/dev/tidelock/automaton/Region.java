@@ -34,6 +34,9 @@ final class Region implements View {
     /** Asking costs something even when the answer is plain. */
     private static final int WORK_OF_A_SEARCH = 2;
 
+    /** Effort is charged as it is spent, which ends a long search half-way. It includes expressions and backjumps. */
+    private static final int EFFORT_PER_WORK = 4;
+
     static final List<Value> ANY_ITEM = List.of(UNKNOWN);
 
     final Circuit circuit;
@@ -43,6 +46,7 @@ final class Region implements View {
     final int[] origins;
 
     private final Network network;
+    private final Effort effort = new Effort();
     private final Requested requested = new Requested();
     private final Decision.Preferences preferences;
     private final Search search;
@@ -57,7 +61,8 @@ final class Region implements View {
         this.storeOf = storeOf;
         origins = IntStream.range(0, circuit.atoms).filter(circuit::originates).toArray();
         preferences = new Decision.Preferences(new Ages(circuit, requested), null, new int[circuit.atoms]);
-        search = new Search(circuit, this, preferences, true, new Effort());
+        search = new Search(circuit, this, preferences, true, effort);
+        effort.begin(aheadNanos -> !network.spend(aheadNanos / Effort.NANOS_PER_UNIT / EFFORT_PER_WORK));
     }
 
     void suppose(Stores supposedStores, List<Value> putItems) {
@@ -80,18 +85,12 @@ final class Region implements View {
             network.spend(1);
             return false;
         }
-        search.reset();
-        search.seed(atom);
-        return list(enough);
+        return list(() -> search.seed(atom), enough);
     }
 
     /** Shows the candidates in which these nodes flow, until {@code enough} says so. */
     boolean anyAt(Predicate<Colouring> enough, int... nodes) {
-        search.reset();
-        for (int node : nodes) {
-            search.colouring.need(node, Causes.NONE);
-        }
-        return list(enough);
+        return list(() -> IntStream.of(nodes).forEach(node -> search.colouring.need(node, Causes.NONE)), enough);
     }
 
     /** Shows every connected candidate, some more than once, until {@code enough} says so. */
@@ -107,7 +106,7 @@ final class Region implements View {
     /** Whether the candidate being shown may fire when just the ports that it uses have requests. */
     boolean allowed() {
         if (judge == null) {
-            judge = new Judge(circuit, requested, preferences, new Effort());
+            judge = new Judge(circuit, requested, preferences, effort);
         }
         boolean allowed = judge.objection(search.colouring, Judge.Leniency.REASONS) == Circuit.NONE;
         network.spend(judge.rivals.takeWork());
@@ -135,12 +134,18 @@ final class Region implements View {
         return end != Circuit.NONE && circuit.end(end).kind() == End.Kind.PUT;
     }
 
-    private boolean list(Predicate<Colouring> enough) {
-        while (!network.spent() && solve()) {
-            if (enough.test(search.colouring)) {
-                return true;
+    private boolean list(Runnable start, Predicate<Colouring> enough) {
+        search.reset();
+        try {
+            start.run();
+            while (!network.spent() && solve()) {
+                if (enough.test(search.colouring)) {
+                    return true;
+                }
+                search.reject();
             }
-            search.reject();
+        } catch (Patience.RanOut _) {
+            cutShort = true;
         }
         cutShort |= network.spent() || search.gaveUp();
         return false;

@@ -12,6 +12,9 @@ final class Search {
     /** Finding a step is NP-complete, and one writer must not hold up its region for ever. */
     private static final int MAX_BACKJUMPS = 200_000;
 
+    /** In a deep search each decision may blame most earlier ones. Past this many in all, they blame every earlier one. */
+    private static final int MAX_BLAMED_LEVELS = 1 << 21;
+
     final Flow flow;
     final Colouring colouring;
 
@@ -23,6 +26,7 @@ final class Search {
     private int depth;
     private int backjumps;
     private long work;
+    private long blamedLevels;
     private boolean mayHaveStrays;
 
     /** Whether the first decision is among the clients of one source, each of whom has all the backjumps. */
@@ -38,6 +42,10 @@ final class Search {
 
     void reset() {
         flow.reset();
+        if (blamedLevels >= MAX_BLAMED_LEVELS) {
+            decisions.clear();
+            blamedLevels = 0;
+        }
         depth = 0;
         backjumps = 0;
         mayHaveStrays = false;
@@ -240,12 +248,13 @@ final class Search {
             for (int i = 0; i < decision.blamed.size(); i++) {
                 causes.blameLevel(decision.blamed.get(i));
             }
+            causes.blameUpTo(decision.blamesUpTo);
             int mode = decision.next();
             if (mode != Circuit.NONE) {
                 if (depth == 1 && writersAreSeeds) {
                     backjumps = 0;
                 }
-                causes.copyBlamedBelow(depth, decision.blamed);
+                keepBlame(decision, causes);
                 flow.undo(decision.mark);
                 take(decision, mode);
                 return true;
@@ -253,5 +262,16 @@ final class Search {
             causes.blame(decision.cause);
         }
         return false;
+    }
+
+    private void keepBlame(Decision decision, Causes causes) {
+        if (blamedLevels < MAX_BLAMED_LEVELS) {
+            blamedLevels -= decision.blamed.capacity();
+            causes.copyBlamedBelow(depth, decision.blamed);
+            blamedLevels += decision.blamed.capacity();
+            decision.blamesUpTo = Math.min(causes.blamedUpTo(), depth - 1);
+        } else {
+            decision.blamesUpTo = depth - 1;
+        }
     }
 }

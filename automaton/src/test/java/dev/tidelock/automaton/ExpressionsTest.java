@@ -134,6 +134,46 @@ class ExpressionsTest {
     }
 
     @Test
+    void numbersOfAllTypesLieOnOneLine() throws ExpressionException {
+        for (String zero : List.of("0", "0u", "0.0")) {
+            assertThat(apply(
+                            "[-value >= Z, -value < Z, Z > -value, -value == Z, [-value] != [Z], -value in [Z]]"
+                                    .replace("Z", zero),
+                            "0.0"))
+                    .isEqualTo("[true,false,false,true,false,true]");
+            assertThat(apply(
+                            "[value / 0.0].map(n, [n > Z, n >= Z, Z < n, Z <= n, n < Z, n == Z, n != Z])[0]"
+                                    .replace("Z", zero),
+                            "0.0"))
+                    .isEqualTo("[false,false,false,false,false,false,true]");
+        }
+        assertThat(apply(
+                        "[value[0] == value[1], value[0] > value[1], value[1] < uint(value[0]), value[0] < 1.0 / 0.0]",
+                        "[9007199254740993, 9007199254740992.0]"))
+                .isEqualTo("[false,true,true,true]");
+        assertThat(apply(
+                        "[{1: value} == dyn({1u: 2.0}), {'a': 1} == {'b': 1}, value == null, 2 in {2: 0}, type(value) == int]",
+                        "2"))
+                .isEqualTo("[true,false,false,true,true]");
+    }
+
+    @Test
+    void textsAreOrderedByCodePointAndAreNotJavaLiterals() throws ExpressionException {
+        assertThat(apply("[value[0] < value[1], value[0] >= value[1], 'a' < 'ab']", "[\"\\uff21\", \"😀\"]"))
+                .isEqualTo("[true,false,true]");
+        assertThat(apply("double(value)", "\"1.5e1\"")).isEqualTo("15.0");
+        assertThatThrownBy(() -> apply("double(value)", "\"1d\"")).hasMessageContaining("1d");
+    }
+
+    @Test
+    void typesDoNotGrowWithEachMacro() {
+        assertThat(Expressions.problem("size([1]" + ".map(x,{x:x})".repeat(50) + ") > 0", VALUE))
+                .isEmpty();
+        assertThat(Expressions.problem("[1].map(x, {x: y})", VALUE).orElseThrow())
+                .contains("'y'");
+    }
+
+    @Test
     void theShortCutAgreesWithTheLibrary() {
         Random random = new Random(1);
         int answered = 0;

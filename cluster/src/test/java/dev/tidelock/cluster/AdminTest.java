@@ -92,6 +92,25 @@ class AdminTest {
     }
 
     @Test
+    void inspectListsOnlyAFewMegabytesOfItemsButCountsThemAll() {
+        cluster.deploy("wide", "main(in, out[1..300]) { for i = 1..300 fifo<2>(in, out[i]) }");
+        cluster.deploy("heavy", "main(in, out[1..40]) { for i = 1..40 fifo<2>(in, out[i]) }");
+        new TestClient(cluster, "wide", "in").put(1);
+        new TestClient(cluster, "heavy", "in").put('"' + "x".repeat(900_000) + '"');
+
+        assertThat(cluster.admin().inspect(new Inspect("wide", 0, false)).buffers())
+                .hasSize(300)
+                .allMatch(buffer -> buffer.items().size() == 1);
+        Inspect.Reply heavy = cluster.admin().inspect(new Inspect("heavy", 0, false));
+        assertThat(heavy.buffers().stream().map(Inspect.BufferContent::fill)).containsOnly(1L);
+        assertThat(heavy.buffers().stream()
+                        .mapToInt(buffer -> buffer.items().size())
+                        .sum())
+                .isBetween(4, 9);
+        assertThat(heavy.unreachable()).isEmpty();
+    }
+
+    @Test
     void describeAndTraceShowWhereAndWhatFlows() {
         cluster.deploy("seen", Traffic.CONNECTOR, at("in", "a"), at("mid", "b"), at("out", "c"));
         Queue<Trace.Step> steps = new ConcurrentLinkedQueue<>();

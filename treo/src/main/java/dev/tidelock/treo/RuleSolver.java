@@ -1,14 +1,11 @@
 package dev.tidelock.treo;
 
-import dev.tidelock.automaton.Expressions;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Rule.Assignment;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import dev.tidelock.treo.syntax.TreoParser.AlternativeContext;
-import dev.tidelock.treo.syntax.TreoParser.ArithmeticContext;
-import dev.tidelock.treo.syntax.TreoParser.CallContext;
 import dev.tidelock.treo.syntax.TreoParser.CellContext;
 import dev.tidelock.treo.syntax.TreoParser.ConstantFactContext;
 import dev.tidelock.treo.syntax.TreoParser.EquationContext;
@@ -17,7 +14,6 @@ import dev.tidelock.treo.syntax.TreoParser.FiringContext;
 import dev.tidelock.treo.syntax.TreoParser.ItemContext;
 import dev.tidelock.treo.syntax.TreoParser.LiteralItemContext;
 import dev.tidelock.treo.syntax.TreoParser.NamedItemContext;
-import dev.tidelock.treo.syntax.TreoParser.NegativeItemContext;
 import dev.tidelock.treo.syntax.TreoParser.NestedFactContext;
 import dev.tidelock.treo.syntax.TreoParser.NestedItemContext;
 import dev.tidelock.treo.syntax.TreoParser.NoItemContext;
@@ -33,7 +29,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class RuleSolver {
     private static final Term EMPTY = new Term.Empty();
     private static final Guard NEVER = new Guard.Not(List.of());
-    private static final int MAX_ARGUMENTS = 26;
 
     /** A fact of the top-level conjunction, with its negations counted. */
     private record Conjunct(FactContext fact, boolean positive) {}
@@ -249,7 +243,8 @@ final class RuleSolver {
             case RelationContext relation ->
                 signed(
                         List.of(new Guard.Equal(
-                                call(relation.ID(), relation.item(), relation), new Term.Constant(Value.json("true")))),
+                                cel(Computation.ofCall(automaton, relation.ID(), relation.item(), relation)),
+                                new Term.Constant(Value.json("true")))),
                         positive);
             case NestedFactContext nested ->
                 signed(
@@ -277,10 +272,13 @@ final class RuleSolver {
             case CellContext cell ->
                 cell.next == null ? new Term.Memory(index(cell)) : updates.getOrDefault(index(cell), EMPTY);
             case NamedItemContext named -> named(named);
-            case NegativeItemContext negative -> cel("-value", List.of(negative.item()), item);
-            case ArithmeticContext sum -> cel("a " + sum.operator.getText() + " b", sum.item(), item);
-            case CallContext call -> call(call.ID(), call.item(), item);
-            default -> throw new Fault(item, "a weighted choice cannot be run; write one rule for each outcome");
+            default -> {
+                Computation computation = Computation.of(automaton, item);
+                if (computation == null) {
+                    throw new Fault(item, "a weighted choice cannot be run; write one rule for each outcome");
+                }
+                yield cel(computation);
+            }
         });
         measure(term, 1, item);
         return term;
@@ -310,37 +308,11 @@ final class RuleSolver {
         return new Term.Constant(parameter.toItem(item));
     }
 
-    /** The name is a string parameter that holds an expression, or else one of CEL's own functions. */
-    private Term call(TerminalNode name, List<ItemContext> arguments, ParserRuleContext place) {
-        Budget.limit(arguments.size(), MAX_ARGUMENTS, place, "arguments of a function");
-        if (automaton.instance.scope.find(name.getText()) instanceof Datum.Text expression) {
-            return cel(expression.value(), arguments, place);
-        }
-        List<String> variables = variables(arguments.size());
-        String standard = name.getText() + "(" + String.join(", ", variables) + ")";
-        if (Expressions.problem(standard, variables).isPresent()) {
-            throw new Fault(
-                    place,
-                    "'" + name.getText() + "' is not a CEL function of " + arguments.size() + " arguments, and Java"
-                            + " methods cannot be run; make it a string parameter that holds a CEL expression");
-        }
-        return cel(standard, arguments, place);
-    }
-
-    private Term cel(String expression, List<ItemContext> arguments, ParserRuleContext place) {
-        List<String> variables = variables(arguments.size());
+    private Term cel(Computation computation) {
         return new Term.Cel(
-                automaton.cel.check(expression, variables, place),
-                variables,
-                arguments.stream().map(this::term).toList());
-    }
-
-    private static List<String> variables(int count) {
-        return count == 1
-                ? List.of("value")
-                : IntStream.range(0, count)
-                        .mapToObj(position -> Character.toString('a' + position))
-                        .toList();
+                computation.expression(),
+                computation.variables(),
+                computation.operands().stream().map(this::term).toList());
     }
 
     private int index(CellContext cell) {

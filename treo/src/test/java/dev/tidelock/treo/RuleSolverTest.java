@@ -57,6 +57,22 @@ class RuleSolverTest {
     }
 
     @Test
+    void timesAndBytesDoNotPassThroughJsonBetweenOperations() {
+        Term hour = new Term.Constant(Value.json("\"1h\""));
+        assertThat(only("{a, b} b = timestamp(a) + duration(\"1h\")")
+                        .outputs()
+                        .getFirst()
+                        .term())
+                .isEqualTo(new Term.Cel("timestamp(x1) + duration(x2)", List.of("x1", "x2"), List.of(A, hour)));
+        assertThat(only("{a, b} b = P(-(size(bytes(a)) + a))")
+                        .outputs()
+                        .getFirst()
+                        .term())
+                .isEqualTo(new Term.Cel(
+                        "[(-(size(bytes(x1)) + x2))].map(value, (value > 1))[0]", List.of("x1", "x2"), List.of(A, A)));
+    }
+
+    @Test
     void arithmeticHasOrdinaryPrecedence() {
         Term two = new Term.Constant(Value.json("2"));
         Term product = new Term.Cel("a * b", List.of("a", "b"), List.of(CELL, two));

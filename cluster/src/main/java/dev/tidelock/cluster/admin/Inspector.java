@@ -27,15 +27,16 @@ import dev.tidelock.model.Json;
 import dev.tidelock.model.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Looks inside a deployed connector, for {@code inspect} and {@code describe}. It names the shards that are silent. */
 final class Inspector {
@@ -47,6 +48,9 @@ final class Inspector {
     private static final Method<Long, Definition> DEFINITION = new Method<>("definition", Long.class, Definition.class);
 
     private record EndName(End.Kind kind, String name) {}
+
+    /** Each holds several copies of its items meanwhile. */
+    private final Semaphore inspecting = new Semaphore(2, true);
 
     private final Calls calls;
     private final LeaderCalls leaderCalls;
@@ -78,28 +82,27 @@ final class Inspector {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST, "the limit is " + limit + ", and must be 0 to " + MAX_ITEMS);
         }
+        inspecting.acquireUninterruptibly();
+        try {
+            return inspect(deployment, limit, request.asText());
+        } finally {
+            inspecting.release();
+        }
+    }
+
+    private Inspect.Reply inspect(Deployment deployment, int limit, boolean asText) {
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
-        List<Layout.BufferPlace> filled = layout.buffers().stream()
-                .filter(buffer -> hasItems(ends.get(End.Kind.POP, buffer.name())))
-                .toList();
-        Map<Layout.BufferPlace, Queries.Items> items = calls.answers(filled, buffer -> {
-            int shard = buffer.reader().shard();
-            var question = new Queries.ItemsOf(new Queries.PartOf(shard, layout.id()), buffer.name(), limit);
-            return leaderCalls.call(shard, Queries.ITEMS, question, PATIENCE);
-        });
+        ItemCensus items = items(layout, ends, limit);
         List<Inspect.BufferContent> buffers = layout.buffers().stream()
                 .map(buffer -> new Inspect.BufferContent(
                         buffer.name(),
                         ends.fill(buffer.name()),
                         buffer.capacity(),
-                        items.getOrDefault(buffer, new Queries.Items(List.of())).all().stream()
-                                .map(item -> shown(item, request.asText()))
+                        items.of(buffer).stream()
+                                .map(item -> shown(item, asText))
                                 .toList()))
                 .toList();
-        Stream<Integer> withoutItems = filled.stream()
-                .filter(buffer -> !items.containsKey(buffer))
-                .map(buffer -> buffer.reader().shard());
         return new Inspect.Reply(
                 deployment.name(),
                 buffers.stream()
@@ -112,7 +115,7 @@ final class Inspector {
                         .filter(end -> end.kind().port())
                         .map(Inspector::clients)
                         .toList(),
-                inWords(Stream.concat(ends.silent().stream(), withoutItems)));
+                inWords(Stream.concat(ends.silent().stream(), items.silent().stream())));
     }
 
     Describe.Reply describe(Catalog catalog, Deployment deployment) {
@@ -186,6 +189,17 @@ final class Inspector {
         return nodes;
     }
 
+    private ItemCensus items(Layout layout, EndCensus ends, int limit) {
+        ItemCensus items = new ItemCensus(
+                layout,
+                layout.buffers().stream()
+                        .sorted(Comparator.comparing(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name())))
+                        .toList(),
+                ends);
+        items.take(limit, calls, leaderCalls, PATIENCE);
+        return items;
+    }
+
     private EndCensus ends(Layout layout) {
         return new EndCensus(layout, layout.shards(), calls, leaderCalls, PATIENCE);
     }
@@ -195,10 +209,6 @@ final class Inspector {
                 .distinct()
                 .map(shard -> "shard " + shard + ", last led by " + leaders.lastKnown(shard))
                 .toList();
-    }
-
-    private static boolean hasItems(@Nullable EndReport end) {
-        return end != null && end.waiting() > 0;
     }
 
     private static Inspect.Item shown(Queries.Item item, boolean asText) {

@@ -27,16 +27,19 @@ public final class Queries {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final long ITEM_BYTES = 1 << 20;
 
+    /** What an item in an answer counts for, besides its own size. */
+    public static final long BYTES_AROUND_AN_ITEM = 64;
+
     /** One shard's part of a deployment. */
     public record PartOf(int shard, long deployment) {}
 
     /** Empty if the part is not there. */
     public record Ends(List<PartReport.EndReport> all) {}
 
-    /** Asks for a buffer's oldest items. */
-    public record ItemsOf(PartOf part, String buffer, int limit) {}
+    /** Asks for a buffer's oldest items, but only for as many as fit in {@code bytes}. */
+    public record ItemsOf(PartOf part, String buffer, int limit, long bytes) {}
 
-    /** As many as fit in about a megabyte, and at least one. */
+    /** They end after about a megabyte. */
     public record Items(List<Item> all) {}
 
     /** JSON text as it was sent, or opaque bytes as {@code {"base64": "…"}}. */
@@ -93,11 +96,13 @@ public final class Queries {
                                 .toList()))));
         calls.serve(
                 ITEMS,
-                of -> texts(look(
-                        of.part().shard(),
-                        PATIENCE,
-                        (admin, done) ->
-                                admin.items(of.part().deployment(), of.buffer(), of.limit(), done::complete))));
+                of -> texts(
+                        of.bytes(),
+                        look(
+                                of.part().shard(),
+                                PATIENCE,
+                                (admin, done) ->
+                                        admin.items(of.part().deployment(), of.buffer(), of.limit(), done::complete))));
         calls.serve(
                 WHY,
                 of -> look(
@@ -131,11 +136,15 @@ public final class Queries {
                 .toList();
     }
 
-    private static Items texts(List<Value> values) {
+    private static Items texts(long room, List<Value> values) {
         List<Item> texts = new ArrayList<>();
         long bytes = 0;
         for (int i = 0; i < values.size() && bytes < ITEM_BYTES; i++) {
             Value value = values.get(i);
+            room -= value.size() + BYTES_AROUND_AN_ITEM;
+            if (room < 0) {
+                break;
+            }
             String json = value.opaque()
                     ? "{\"base64\":\""
                             + Base64.getEncoder().encodeToString(value.bytes().toByteArray()) + "\"}"

@@ -2,6 +2,7 @@ package dev.tidelock.sim.semantics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidelock.automaton.Deadlocks;
 import dev.tidelock.automaton.Deadlocks.Report;
 import dev.tidelock.automaton.Deadlocks.Verdict;
@@ -10,6 +11,7 @@ import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
 import dev.tidelock.treo.Treo;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,29 @@ class DeadlocksTest {
 
     private static Report analyse(String definitions) {
         return Deadlocks.analyse(plan(definitions));
+    }
+
+    /** A search of this cascade goes as deep as it is long, and each of its decisions rests on all the earlier ones. */
+    @Test
+    void aDeepSearchEndsWithTheBudget() {
+        List<Part> parts = plan("""
+                main(in, token[1..5000], spill) {
+                  fifo<10>(in, x[0])
+                  for i = 1..5000 { xrouter(x[i-1], x[i], job[i]) syncdrain(job[i], free[i]) fifo1(token[i], free[i]) }
+                  fifo<10>(x[5000], spill)
+                }""");
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        assertThat(Deadlocks.analyse(parts, 2_000_000).verdict()).isNotEqualTo(Verdict.PROVEN);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100 << 20);
+    }
+
+    @Test
+    void costlyExpressionsCountTowardsTheBudget() {
+        String costly = "size(['text']" + ".map(a, a + a)".repeat(30) + ") > value";
+        List<Part> parts =
+                plan("main(a, b) { fifo<1000>(a, x) filter<\"" + costly + "\">(x, y) syncdrain(x, y) sync(y, b) }");
+        assertThat(Deadlocks.analyse(parts, 200_000).verdict()).isEqualTo(Verdict.UNDECIDED);
     }
 
     @ParameterizedTest

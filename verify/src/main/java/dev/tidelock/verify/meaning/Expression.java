@@ -16,7 +16,6 @@ import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.SimpleType;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
-import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Json;
@@ -41,10 +40,8 @@ public final class Expression {
             .enableHeterogeneousNumericComparisons(true)
             .comprehensionMaxIterations(1_000_000)
             .build();
-    private static final Cel CEL = CelFactory.standardCelBuilder()
-            .setOptions(OPTIONS)
-            .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
-            .build();
+    private static final Cel CEL =
+            Standard.applyTo(CelFactory.plannerCelBuilder()).setOptions(OPTIONS).build();
     private static final LoadingCache<Source, Expression> COMPILED =
             CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(Expression::new));
 

@@ -22,6 +22,22 @@ class ExpressionTest {
     }
 
     @Test
+    void computedNumbersAndTextsCompareAsTheStandardSays() throws ExpressionFailure {
+        for (String truth : List.of(
+                "-value >= 0 && -value == 0 && !(0u > -value) && -value in [0] && [-value] == [0] && value in {0: 1}",
+                "!(value / 0.0 > 1) && !(1 <= value / 0.0) && dyn(value / 0.0) != 1 && 1 < 1.0 / value",
+                "9007199254740993 > value + 9007199254740992.0 && 9007199254740993 != dyn(9007199254740992.0)",
+                "'\\uff21' < '😀' && double('1.5') == 1.5 && double(dyn(1)) == 1.0",
+                "size([]" + ".map(x,{x:x})".repeat(50) + ") == 0")) {
+            assertThat(Expression.overItem(truth).holds(Value.json("0.0")))
+                    .as(truth)
+                    .isTrue();
+        }
+        assertThatThrownBy(() -> Expression.overItem("double(value) > 0").holds(Value.json("\"1d\"")))
+                .isInstanceOf(ExpressionFailure.class);
+    }
+
+    @Test
     void everyJsonTypeSurvivesATransformer() throws ExpressionFailure {
         Value item = Value.json("{\"a\":[1,2.5,null,true,\"x\"],\"b\":null}");
         assertThat(Expression.overItem("value").apply(List.of(item))).isEqualTo(item);

@@ -1,0 +1,139 @@
+package dev.tidelock.verify.meaning;
+
+import com.google.common.primitives.UnsignedLong;
+import dev.cel.bundle.CelBuilder;
+import dev.cel.parser.CelMacro;
+import dev.cel.parser.CelStandardMacro;
+import dev.cel.runtime.CelFunctionBinding;
+import dev.cel.runtime.CelStandardFunctions;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** What CEL's standard says, where the library says otherwise: numbers lie on one line, and texts are code points. */
+final class Standard {
+    /** Beyond every finite double. */
+    private static final BigDecimal INFINITY = BigDecimal.TEN.pow(400);
+
+    private final Set<String> replaced = new HashSet<>();
+    private final List<CelFunctionBinding> bindings = new ArrayList<>();
+
+    private Standard() {
+        order("_<_", "less", Set.of(-1));
+        order("_<=_", "less_equals", Set.of(-1, 0));
+        order("_>_", "greater", Set.of(1));
+        order("_>=_", "greater_equals", Set.of(0, 1));
+        replace("_==_", List.of(CelFunctionBinding.from("equals", Object.class, Object.class, Standard::equal)));
+        replace(
+                "_!=_",
+                List.of(CelFunctionBinding.from("not_equals", Object.class, Object.class, (a, b) -> !equal(a, b))));
+        replace(
+                "@in",
+                List.of(
+                        CelFunctionBinding.from("in_list", Object.class, List.class, Standard::isIn),
+                        CelFunctionBinding.from("in_map", Object.class, Map.class, Standard::isKey)));
+        replace(
+                "double",
+                List.of(
+                        CelFunctionBinding.from("string_to_double", String.class, Standard::number),
+                        CelFunctionBinding.from("double_to_double", Double.class, real -> real)));
+    }
+
+    static CelBuilder applyTo(CelBuilder builder) {
+        Standard standard = new Standard();
+        CelStandardMacro.STANDARD_MACROS.forEach(macro -> builder.addMacros(overAnyRange(macro.getDefinition())));
+        return builder.addFunctionBindings(standard.bindings)
+                .setStandardFunctions(CelStandardFunctions.newBuilder()
+                        .filterFunctions((_, overload) ->
+                                !standard.replaced.contains(overload.toString().toLowerCase(Locale.ROOT)))
+                        .build());
+    }
+
+    /** With typed variables, the type check can take exponential time. */
+    private static CelMacro overAnyRange(CelMacro macro) {
+        if (!macro.isReceiverStyle()) {
+            return macro;
+        }
+        return CelMacro.newReceiverMacro(
+                macro.getFunction(),
+                macro.getArgumentCount(),
+                (nodes, range, rest) ->
+                        macro.getExpander().expandMacro(nodes, nodes.newGlobalCall("dyn", range), rest));
+    }
+
+    private void replace(String function, List<CelFunctionBinding> overloads) {
+        overloads.forEach(overload -> replaced.add(overload.getOverloadId()));
+        bindings.addAll(CelFunctionBinding.fromOverloads(function, overloads));
+    }
+
+    private void order(String function, String id, Set<Integer> signs) {
+        replace(
+                function,
+                List.of(
+                        mixed(id + "_int64_double", Long.class, Double.class, signs),
+                        mixed(id + "_double_int64", Double.class, Long.class, signs),
+                        mixed(id + "_uint64_double", UnsignedLong.class, Double.class, signs),
+                        mixed(id + "_double_uint64", Double.class, UnsignedLong.class, signs),
+                        CelFunctionBinding.from(
+                                id + "_string",
+                                String.class,
+                                String.class,
+                                (a, b) -> signs.contains(Integer.signum(Arrays.compare(
+                                        a.codePoints().toArray(), b.codePoints().toArray()))))));
+    }
+
+    private static CelFunctionBinding mixed(String id, Class<?> left, Class<?> right, Set<Integer> signs) {
+        return CelFunctionBinding.from(
+                id,
+                left,
+                right,
+                (a, b) -> canonical(a) instanceof BigDecimal one
+                        && canonical(b) instanceof BigDecimal other
+                        && signs.contains(one.compareTo(other)));
+    }
+
+    private static boolean isIn(Object sought, Collection<?> all) {
+        Object form = canonical(sought);
+        return all.stream().map(Standard::canonical).anyMatch(form::equals);
+    }
+
+    private static boolean isKey(Object sought, Map<?, ?> map) {
+        return isIn(sought, map.keySet());
+    }
+
+    private static boolean equal(Object left, Object right) {
+        return canonical(left).equals(canonical(right));
+    }
+
+    /** A form in which Java's equality is CEL's. NaN equals nothing. */
+    private static Object canonical(Object value) {
+        return switch (value) {
+            case Double real when real.isNaN() -> new Object();
+            case Double real when real.isInfinite() -> real > 0 ? INFINITY : INFINITY.negate();
+            case Double real -> new BigDecimal(real);
+            case Number whole -> new BigDecimal(whole.toString());
+            case List<?> list -> list.stream().map(Standard::canonical).toList();
+            case Map<?, ?> map -> {
+                Map<Object, Object> form = new HashMap<>();
+                map.forEach((key, content) -> form.put(canonical(key), canonical(content)));
+                yield form;
+            }
+            default -> value;
+        };
+    }
+
+    private static double number(String text) {
+        String lower = text.trim().toLowerCase(Locale.ROOT);
+        if (lower.endsWith("d") || lower.endsWith("f")) {
+            throw new NumberFormatException(text + " is not a number");
+        }
+        return Double.parseDouble(text);
+    }
+}
