@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Replaces the library's operators where it departs from CEL. Across types it rounds large ints, puts -0.0 below 0 and
  * NaN above everything. It orders texts by UTF-16 unit, and reads Java's suffixes as part of a number.
  */
+@SuppressWarnings("Immutable") // The predicates that the operators close over have no state.
 final class Operators {
     private static final long EXACT_IN_DOUBLE = 1L << 53;
     private static final Pattern JAVA_SUFFIX = Pattern.compile("[dDfF][\\x00- ]*\\z");

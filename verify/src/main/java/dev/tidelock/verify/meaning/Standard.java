@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** What CEL's standard says, where the library says otherwise: numbers lie on one line, and texts are code points. */
+@SuppressWarnings("Immutable") // The sets that the operators close over are unmodifiable.
 final class Standard {
     /** Beyond every finite double. */
     private static final BigDecimal INFINITY = BigDecimal.TEN.pow(400);
