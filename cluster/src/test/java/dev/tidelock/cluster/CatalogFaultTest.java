@@ -76,7 +76,12 @@ class CatalogFaultTest {
             Member target = cluster.member(leader.equals("b1") ? "c1" : "b1");
             int shard = cluster.shardLedBy(target.self().id());
             CompletableFuture<Void> release = new CompletableFuture<>();
-            Objects.requireNonNull(target.leadership(shard)).submit(0, _ -> release.join());
+            beforeEachBatch(Objects.requireNonNull(target.leadership(shard)), release, () -> {
+                Directory.Route route = asked.directory().port("queue", "out");
+                if (route != null && route.shard() == shard) {
+                    release.join();
+                }
+            });
             Deploy change = TestCluster.request(
                     "queue", queue, true, TestCluster.at("*", target.self().site()));
             FutureTask<Deploy.Reply> request =
@@ -92,5 +97,15 @@ class CatalogFaultTest {
             TestClient out = new TestClient(cluster, "queue", "out");
             assertThat(List.of(out.take(), out.take())).containsExactly("1", "2");
         }
+    }
+
+    /** The check is always queued, so it runs before any task that is submitted from now on. */
+    private static void beforeEachBatch(Leadership shard, CompletableFuture<Void> until, Runnable check) {
+        shard.submit(0, _ -> {
+            if (!until.isDone()) {
+                beforeEachBatch(shard, until, check);
+                check.run();
+            }
+        });
     }
 }

@@ -138,11 +138,17 @@ final class Inheritance {
 
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
     static List<Stock> undelivered(List<Found> stocks, Layout layout, @Nullable Definition definition) {
-        Set<String> tokens = tokenBuffers(layout, stranded(layout, definition));
-        return stocks.stream()
+        List<Stock> held = stocks.stream()
                 .map(Found::stock)
-                .filter(stock -> !stock.kind().port() && stock.items() > 0 && !tokens.contains(stock.name()))
+                .filter(stock -> !stock.kind().port() && stock.items() > 0)
                 .toList();
+        // Reading a large definition takes much memory, so it is done only if the answer depends on it.
+        Set<String> unreached = tokenBuffers(layout, Set.of());
+        if (held.stream().map(Stock::name).noneMatch(unreached::contains)) {
+            return held;
+        }
+        Set<String> tokens = tokenBuffers(layout, stranded(layout, definition));
+        return held.stream().filter(stock -> !tokens.contains(stock.name())).toList();
     }
 
     static String holds(Stock stock) {
