@@ -213,7 +213,7 @@ public final class BufferEnd extends OwnEnd {
         /** It may be where the items of another buffer go next. */
         @Override
         protected boolean makesRoom() {
-            return kind() == End.Kind.PUSH && region.makesRoom();
+            return kind() == End.Kind.PUSH ? region.makesRoom() : region.mayUsePass();
         }
 
         @Override

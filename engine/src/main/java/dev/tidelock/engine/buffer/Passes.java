@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Moves items on from buffer to buffer while the {@link Budget} rations them. Any such step may make a new copy, so only
+ * Moves items on from buffer to buffer while the {@link Budget} is closed to them. Any such step may make a new copy, so only
  * those fire that bring an item nearer to a way out of the shard, one at a time and the nearest first. Each item then
  * arrives before the next sets out, and little memory is enough to empty every chain.
  */
@@ -37,14 +37,18 @@ final class Passes {
     }
 
     private void give() {
-        boolean rationed = part.isRunning() && part.account.isRationed();
+        boolean closed = part.isRunning() && part.account.isClosed(Budget.Kind.ITEMS);
         List<Region> regions = ends.stream().map(end -> end.region).distinct().toList();
-        Set<Region> wanted = rationed ? wanted(regions) : Set.of();
+        Set<Region> wanted = closed ? wanted(regions) : Set.of();
         regions.forEach(region -> region.hasPass &= wanted.contains(region));
-        part.account.setBorrowing(rationed);
+        boolean rationed = closed && part.account.isRationed();
+        if (!rationed) {
+            part.account.setBorrowing(false);
+        }
         if (part.account.mayBorrow()) {
             wanted.stream().filter(Passes::needsPass).findFirst().ifPresent(region -> {
                 region.hasPass = true;
+                part.account.setBorrowing(rationed);
                 chore.schedule();
             });
         }
@@ -73,10 +77,10 @@ final class Passes {
         return wanted;
     }
 
-    /** What lies beyond a cut is not known here, so it may be a reader. */
+    /** What lies beyond a cut is not known here. It may be a reader, unless the items would stay in a buffer of this shard. */
     private static boolean isWayOut(Region region) {
         return region.context.nowNanos < region.polledUntilNanos
-                || !region.own.fragment.cuts().isEmpty()
+                || (isCut(region) && region.own.ends.stream().noneMatch(Passes::keepsItems))
                 || region.own.ends.stream().anyMatch(Passes::isWayOut)
                 || region.own.ends.stream().allMatch(Passes::letsItemsDrain);
     }
@@ -85,6 +89,14 @@ final class Passes {
         return end instanceof BufferEnd buffer
                 ? buffer.half != null && buffer.half.hasWayOut()
                 : end.kind() == End.Kind.TAKE && end.free > 0;
+    }
+
+    private static boolean isCut(Region region) {
+        return !region.own.fragment.cuts().isEmpty();
+    }
+
+    private static boolean keepsItems(LiveEnd end) {
+        return end.kind() == End.Kind.PUSH && end.definition.node() != End.NO_NODE;
     }
 
     private static boolean letsItemsDrain(LiveEnd end) {
@@ -96,12 +108,16 @@ final class Passes {
     }
 
     private static boolean needsPass(Region region) {
-        return !region.hasPass
-                && region.own.ends.stream().anyMatch(end -> end.kind() == End.Kind.POP && end.free > 0)
-                && region.own.ends.stream().anyMatch(Passes::lacksMemory);
+        List<LiveEnd> own = region.own.ends;
+        boolean fed = isCut(region) || own.stream().anyMatch(end -> end.kind() == End.Kind.POP && end.free > 0);
+        return !region.hasPass && own.stream().anyMatch(end -> lacksMemory(end, fed));
     }
 
-    private static boolean lacksMemory(LiveEnd end) {
-        return end.cellRoom() < Integer.MAX_VALUE || (end.kind() == End.Kind.PUSH && ((OwnEnd) end).isOverLimit());
+    /** The reading half of a split buffer is fed by the other half. */
+    private static boolean lacksMemory(LiveEnd end, boolean fed) {
+        if (end instanceof BufferEnd buffer) {
+            return buffer.isOverLimit() && (end.kind() == End.Kind.POP ? end.free == 0 : fed);
+        }
+        return fed && end.cellRoom() < Integer.MAX_VALUE;
     }
 }

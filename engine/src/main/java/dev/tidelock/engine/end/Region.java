@@ -23,7 +23,7 @@ public abstract class Region {
     public final boolean emptiesBuffers;
     public final Piece own;
 
-    /** Its next step may fill empty buffers and cells although items are rationed. */
+    /** Its next step may fill empty buffers and cells although its shard is full. */
     public boolean hasPass;
 
     /** A take has timed out here, and its reader is expected back until this time. */
@@ -79,7 +79,11 @@ public abstract class Region {
 
     /** Whether its empty buffers and cells take an item on a full shard, so that the buffers before them can be emptied. */
     public boolean makesRoom() {
-        return emptiesBuffers && (!part.account.isRationed() || (hasPass && part.account.mayBorrow()));
+        return (emptiesBuffers && !part.account.isRationed()) || mayUsePass();
+    }
+
+    public boolean mayUsePass() {
+        return hasPass && part.account.mayBorrow();
     }
 
     public boolean isResting() {

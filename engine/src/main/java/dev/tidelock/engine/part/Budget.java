@@ -188,7 +188,7 @@ public final class Budget {
         }
 
         public void reconsiderPasses() {
-            if (passes != null && open && (borrowing || isRationed())) {
+            if (passes != null && open && (borrowing || isClosed(Kind.ITEMS))) {
                 passes.schedule();
             }
         }

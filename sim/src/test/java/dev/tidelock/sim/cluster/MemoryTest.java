@@ -194,6 +194,26 @@ class MemoryTest {
         cluster.runUntil(2000, () -> completions(readers) == 50);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"fifo1(in, a[i]) sync(a[i], b[i]) fifo1(b[i], out[i])", "fifo<9>(in, b[i]) sync(b[i], out[i])"})
+    void eachReaderOnAFullShardGetsItsCopyFromAnother(String each) {
+        String placement = IntStream.rangeClosed(1, 80)
+                .mapToObj(index -> (each.contains("a[") ? "a[%1$d]=1 " : "").formatted(index)
+                        + "b[%1$d]=0 out[%1$d]=0".formatted(index))
+                .collect(joining(" ", "in=1 ", ""));
+        Lockstep cluster = limited("(in, out[1..80]) { for i = 1..80 { " + each + " } }", placement);
+        cluster.open("in").put(text(1_000_000));
+        cluster.run(500);
+
+        for (int index = 80; index > 0; index--) {
+            Service reader = cluster.open("out[" + index + "]");
+            reader.take();
+            cluster.runUntil(300, () -> reader.completions() == 1);
+            reader.session.done(1);
+        }
+    }
+
     @Test
     void aReaderThatOnlyPollsGetsItsCopy() {
         Lockstep cluster = fanOfCopies(3);
