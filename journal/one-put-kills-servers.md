@@ -24,4 +24,4 @@ connector on one shard waits for one of the eight. A step that needs more copies
 and the neighbour's item is taken.
 
 **Wrong guesses.** With the first cause mended the simulator passed and the script still failed. Dropping outdated steps did not help either: it was
-the fresh ones that piled up. A plain second ceiling was rejected on paper, since the middle stage of a longer chain would fill it and lock the last.
+the fresh ones that piled up. Buffers for dead letters at first counted as ways to a reader, so every branch seemed wanted. A plain second ceiling was rejected on paper, since the middle stage of a longer chain would fill it and lock the last.

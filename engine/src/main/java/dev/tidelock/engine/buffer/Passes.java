@@ -68,6 +68,7 @@ final class Passes {
                     if (end instanceof BufferEnd reading
                             && reading.kind() == End.Kind.POP
                             && reading.twin != null
+                            && keepsItems(reading.twin)
                             && reading.store.items().size() == 0) {
                         found.add(reading.twin.region);
                     }
@@ -87,7 +88,7 @@ final class Passes {
 
     private static boolean isWayOut(LiveEnd end) {
         return end instanceof BufferEnd buffer
-                ? buffer.half != null && buffer.half.hasWayOut()
+                ? keepsItems(buffer) && buffer.half != null && buffer.half.hasWayOut()
                 : end.kind() == End.Kind.TAKE && end.free > 0;
     }
 
@@ -95,6 +96,7 @@ final class Passes {
         return !region.own.fragment.cuts().isEmpty();
     }
 
+    /** A buffer for dead letters is not where its region's items usually go, so it says nothing of who wants them. */
     private static boolean keepsItems(LiveEnd end) {
         return end.kind() == End.Kind.PUSH && end.definition.node() != End.NO_NODE;
     }

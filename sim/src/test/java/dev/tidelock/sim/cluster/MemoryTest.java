@@ -100,6 +100,8 @@ class MemoryTest {
     void copiesThatStepsMakeOfOneItemStopAtACeilingAndEachReaderCanHaveItsOwn(int stages) {
         Lockstep cluster = fanOfCopies(stages);
         assertThat(cluster.loggedBytes()).isLessThan((CEILING_MEBIBYTES + 4L) * MEBIBYTE);
+        cluster.open("dead-letter").take();
+        cluster.run(200);
 
         for (int index = 60; index > 0; index--) {
             Service reader = cluster.open("out[" + index + "]");
@@ -196,7 +198,11 @@ class MemoryTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"fifo1(in, a[i]) sync(a[i], b[i]) fifo1(b[i], out[i])", "fifo<9>(in, b[i]) sync(b[i], out[i])"})
+            strings = {
+                "fifo1(in, a[i]) sync(a[i], b[i]) fifo1(b[i], out[i])",
+                "fifo1(in, a[i]) transformer<\"[value]\">(a[i], b[i]) fifo1(b[i], out[i])",
+                "fifo<9>(in, b[i]) sync(b[i], out[i])"
+            })
     void eachReaderOnAFullShardGetsItsCopyFromAnother(String each) {
         String placement = IntStream.rangeClosed(1, 80)
                 .mapToObj(index -> (each.contains("a[") ? "a[%1$d]=1 " : "").formatted(index)
