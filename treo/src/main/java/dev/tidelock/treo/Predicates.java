@@ -107,16 +107,22 @@ final class Predicates {
         return List.copyOf(distinct.values());
     }
 
-    /** Solves the first clause that needs no name from the others, then the others under each of its solutions. */
+    /**
+     * Solves the first clause that needs no name from the others, then the others under each of its solutions. A
+     * comparison that fails waits too, since another clause may rule those values out.
+     */
     private List<Scope> solveAll(List<ClauseContext> clauses, Scope scope, Scope outer) {
-        Unbound firstMissing = null;
+        Fault firstFault = null;
         for (ClauseContext clause : generatorsFirst(clauses)) {
             budget.spend(clauses.size(), clause);
             List<Scope> partial;
             try {
                 partial = budget.nest(clause, () -> solve(clause, scope, outer));
-            } catch (Unbound missing) {
-                firstMissing = Objects.requireNonNullElse(firstMissing, missing);
+            } catch (Fault fault) {
+                if (!(fault instanceof Unbound || clause instanceof ComparisonContext)) {
+                    throw fault;
+                }
+                firstFault = Objects.requireNonNullElse(firstFault, fault);
                 continue;
             }
             List<ClauseContext> rest = new ArrayList<>(clauses);
@@ -128,8 +134,8 @@ final class Predicates {
             }
             return solutions;
         }
-        if (firstMissing != null) {
-            throw firstMissing;
+        if (firstFault != null) {
+            throw firstFault;
         }
         return List.of(scope);
     }
@@ -139,8 +145,16 @@ final class Predicates {
         return clauses.size() < 2
                 ? clauses
                 : clauses.stream()
-                        .sorted(Comparator.comparing(clause -> !(clause instanceof MembershipContext)))
+                        .sorted(Comparator.comparing(clause -> !generates(clause)))
                         .toList();
+    }
+
+    private static boolean generates(ClauseContext clause) {
+        return clause instanceof MembershipContext
+                || (clause instanceof NestedContext nested
+                        && nested.predicate().disjunction().conjunction().stream()
+                                .flatMap(option -> option.clause().stream())
+                                .anyMatch(Predicates::generates));
     }
 
     private List<Scope> solve(ClauseContext clause, Scope scope, Scope outer) {
@@ -152,6 +166,7 @@ final class Predicates {
             when !scope.boundSince(outer).containsKey(membership.ID().getText()) -> {
                 String name = membership.ID().getText();
                 return terms.members(membership.term(), scope).stream()
+                        .distinct()
                         .map(member -> scope.with(name, member))
                         .toList();
             }

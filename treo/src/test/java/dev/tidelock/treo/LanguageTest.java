@@ -18,8 +18,10 @@ class LanguageTest {
     @ParameterizedTest
     @CsvSource(delimiter = '@', textBlock = """
         <1+1*3>                       @ 4
-        <2^3^2, -2^2, 7/2, 7%4, 8-2-1> @ 512 -4 3 3 5
+        <2^3^2, -2^2, 7/2, 7%5, 8-2-1> @ 512 -4 3 2 5
         <1..4-1>                      @ 1 2 3
+        <1..3, 2>                     @ 1 2 3
+        <0..3>, 6/i > 2, i != 0       @ 1 2
         <4..1, 7>                     @ 7
         <1..4>, i != 2                @ 1 3 4
         <1..n>, n = m + 1, m = 1      @ 1 2
@@ -49,6 +51,12 @@ class LanguageTest {
         """)
     void aSemicolonEndsABodyWithoutBraces(String body, String channels) {
         assertThat(Sources.channels("t(a) { " + body + " }")).isEqualTo(channels);
+    }
+
+    @Test
+    void aMembershipInBracketsHidesAnOuterNameFromEarlierClauses() {
+        assertThat(Sources.channels("t(a) { for i = 7..7 { sync(a, x[j]) | j = i + 1, (i : <1..2>) } }"))
+                .isEqualTo("Sync(a>x[2]) Sync(a>x[3])");
     }
 
     @Test
