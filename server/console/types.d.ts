@@ -45,6 +45,7 @@ interface Top {
 interface ConnectorLoad {
   name: string;
   putsPerSecond: number;
+  takesPerSecond: number;
   bufferedItems: number;
   bufferedBytes: number;
   fill: number;

@@ -65,7 +65,7 @@ describe("the console while servers fail", { timeout: 600_000 }, () => {
     process.kill(servers[1].pid, "SIGKILL");
     await visit(browser, cluster.url, async (page) => {
       await page.locator(".tile", { hasText: /Unknown.*1 buffer did not answer/ }).waitFor();
-      await page.locator(".shard", { hasText: "stopped, and waiting for" }).first().waitFor();
+      await page.locator(".shard", { hasText: "out of reach, and waiting for" }).first().waitFor();
     });
     await visit(browser, `${cluster.url}/#connector=queue&port=in`, async (page) => {
       await page.getByText("Clients not known").waitFor();
@@ -77,11 +77,24 @@ describe("the console while servers fail", { timeout: 600_000 }, () => {
     });
   });
 
+  it("does not call the others down when its own server may be the one that is cut off", async () => {
+    await visit(browser, cluster.url, async (page) => {
+      await page.getByRole("alert").getByText("Server s1 cannot reach the others").waitFor();
+      assert.equal(await page.getByRole("link", { name: "Open on s2" }).getAttribute("href"), `${servers[1].http}/`);
+      assert.doesNotMatch((await page.locator("main").textContent()) ?? "", /is down|stopped/);
+      await page.getByRole("link", { name: "queue out of reach" }).waitFor();
+    });
+  });
+
   it("names its own server within 3 s when that dies, and no longer calls it up", async () => {
     await visit(browser, cluster.url, async (page) => {
       await page.locator(".sites").getByText("up", { exact: true }).waitFor();
       await loseOwnServer(page, "SIGKILL");
-      assert.deepEqual(await page.locator(".sites .tag").allTextContents(), ["no answer", "was down", "was down"]);
+      assert.deepEqual(await page.locator(".sites .tag").allTextContents(), [
+        "no answer",
+        "was out of reach",
+        "was out of reach",
+      ]);
     });
   });
 });

@@ -1,6 +1,7 @@
 const TOKEN_KEY = "tidelock-token";
 const CALL_TIMEOUT_MS = 30_000;
 const ALIVE_TIMEOUT_MS = 2000;
+const RUNS_JUDGED = 5;
 
 export class ApiError extends Error {
   /**
@@ -44,12 +45,13 @@ export function isAlive() {
  * Follows a connector's steps until the signal aborts or the server goes.
  * @param {string} connector
  * @param {AbortSignal} signal
- * @param {(lines: string[]) => void} onLines each is a {@link Step} in JSON
+ * @param {(lines: string[]) => void} onLines each is a {@link Step} in JSON; it gets none when the trace starts
  */
 export async function trace(connector, signal, onLines) {
   const response = await post("trace", { connector }, signal);
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   let partial = "";
+  onLines([]);
   for (let chunk = await reader?.read(); chunk && !chunk.done; chunk = await reader?.read()) {
     const lines = (partial + chunk.value).split("\n");
     partial = lines.pop() ?? "";
@@ -58,19 +60,22 @@ export async function trace(connector, signal, onLines) {
 }
 
 /**
- * Repeats a task while the tab is visible. A slow one is run less often, so that watching costs the cluster little.
+ * Repeats a task while the tab is visible. One that is always slow is run less often, so that watching costs the cluster
+ * little. A few slow runs mean trouble, and then the page must keep up.
  * @param {number} intervalMs
  * @param {AbortSignal} signal
  * @param {() => Promise<void>} task
  * @param {(error: Error) => void} onError
  */
 export async function poll(intervalMs, signal, task, onError) {
+  let tookMs = [0];
   while (!signal.aborted) {
     const started = performance.now();
     if (!document.hidden) {
       await task().catch(onError);
     }
-    const pauseMs = Math.min(5 * intervalMs, Math.max(intervalMs, 4 * (performance.now() - started)));
+    tookMs = [...tookMs, performance.now() - started].slice(-RUNS_JUDGED);
+    const pauseMs = Math.min(5 * intervalMs, Math.max(intervalMs, 4 * Math.min(...tookMs)));
     await new Promise((resolve) => setTimeout(resolve, pauseMs));
   }
 }

@@ -3,7 +3,7 @@ import { ApiError, call, hasToken, poll, useToken } from "./api.js";
 import { clusterView, health } from "./cluster-view.js";
 import { ConnectorView } from "./connector-view.js";
 import { bar, byName, find, firstRows, keyed, make, show } from "./dom.js";
-import { Outage } from "./outage.js";
+import { isCutOff, Outage } from "./outage.js";
 
 const STATUS_INTERVAL_MS = 2000;
 const LISTED_CONNECTORS = 500;
@@ -50,7 +50,8 @@ function connectorLink(connector) {
     .reduce((most, buffer) => Math.max(most, (buffer.fill ?? 0) / buffer.capacity), 0);
   const silent = connector.buffers.some((buffer) => buffer.fill === null) && connector.state === "running";
   const leaderless = connector.fragments.some((fragment) => !fragment.server);
-  const state = leaderless ? "no leader" : silent ? "no answer" : connector.state;
+  const lack = status && isCutOff(status) ? "out of reach" : "no leader";
+  const state = leaderless ? lack : silent ? "no answer" : connector.state;
   const link = make(
     "a",
     connector.name === chosenConnector() ? "chosen" : "",

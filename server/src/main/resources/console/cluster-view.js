@@ -1,6 +1,7 @@
 import { addressOf } from "./address.js";
 import { byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 import { LoadView } from "./load-view.js";
+import { isCutOff } from "./outage.js";
 import { serverColours } from "./palette.js";
 
 const LISTED_SERVERS = 100;
@@ -10,6 +11,9 @@ const LISTED_CONNECTORS = 60;
 /** @param {Status} status */
 export function health(status) {
   const down = status.servers.filter((server) => !server.up).length;
+  if (isCutOff(status)) {
+    return { level: "bad", text: `${down} of ${counted(status.servers.length, "server")} out of reach` };
+  }
   if (status.unavailable > 0) {
     return { level: "bad", text: `${counted(status.unavailable, "shard")} with no leader` };
   }
@@ -30,7 +34,7 @@ export function clusterView() {
   return {
     element: make("div", "cluster", head, load.element, rest),
     update(status, old) {
-      show(head, [make("h1", "", "Cluster"), totals(status, old), ...failures(status)]);
+      show(head, [make("h1", "", "Cluster"), totals(status, old), ...(isCutOff(status) ? [] : failures(status))]);
       load.element.hidden = old;
       show(rest, [make("h2", "", "Servers"), sites(status, old), make("h2", "", "Shards"), shards(status, old)]);
     },
@@ -46,16 +50,17 @@ function totals(status, old) {
   const up = status.servers.filter((server) => server.up).length;
   const buffers = status.connectors.flatMap((connector) => connector.buffers);
   const items = figure(buffers.reduce((sum, buffer) => sum + (buffer.fill ?? 0), 0));
+  const [alive, leader] = isCutOff(status) ? ["in reach", "leader in reach"] : ["up", "leader"];
   const unknown = buffers.filter((buffer) => buffer.fill === null).length;
   return make(
     "div",
     "tiles",
     tile(
       `${up} of ${status.servers.length}`,
-      old ? "servers were up" : "servers up",
+      `servers ${old ? "were " : ""}${alive}`,
       up < status.servers.length ? "warn" : "",
     ),
-    tile(figure(status.unavailable), "shards with no leader", status.unavailable > 0 ? "bad" : ""),
+    tile(figure(status.unavailable), `shards with no ${leader}`, status.unavailable > 0 ? "bad" : ""),
     tile(figure(status.underReplicated), "shards short of a copy", status.underReplicated > 0 ? "warn" : ""),
     tile(figure(status.connectors.length), "connectors", ""),
     unknown === 0
@@ -106,10 +111,11 @@ function tile(value, label, level) {
  */
 function sites(status, old) {
   const colourOf = serverColours(status);
+  const absent = isCutOff(status) ? "out of reach" : "down";
   /** @param {ServerStatus} server */
   const row = (server) => {
     const leads = status.shards.filter((shard) => shard.leader === server.id).length;
-    const state = server.up && server.state === "active" ? "up" : server.up ? server.state : "down";
+    const state = server.up && server.state === "active" ? "up" : server.up ? server.state : absent;
     return make(
       "div",
       "row",
@@ -137,6 +143,8 @@ function sites(status, old) {
  */
 function shards(status, old) {
   const colourOf = serverColours(status);
+  const cutOff = isCutOff(status);
+  const none = cutOff ? "none in reach" : "no leader";
   const troubledFirst = [status.catalog, ...status.shards].sort(
     (left, right) => Number(!left.waitingFor) - Number(!right.waitingFor),
   );
@@ -145,18 +153,21 @@ function shards(status, old) {
       "div",
       "row shard",
       make("strong", "", shard === status.catalog ? "Catalog" : `Shard ${shard.id}`),
-      make("span", "row", swatch(colourOf(shard.leader)), make("span", "name", shard.leader ?? "no leader")),
+      make("span", "row", swatch(colourOf(shard.leader)), make("span", "name", shard.leader ?? none)),
       make("span", "quiet", `copies on ${shard.copies.join(", ")}`),
-      make("span", shard.waitingFor ? "warn" : "quiet", (old ? "was " : "") + condition(shard)),
+      make("span", shard.waitingFor ? "warn" : "quiet", (old ? "was " : "") + condition(shard, cutOff)),
     ),
   );
   return make("div", "card", ...rows);
 }
 
-/** @param {ShardStatus} shard */
-function condition({ leader, waitingFor }) {
+/**
+ * @param {ShardStatus} shard
+ * @param {boolean} cutOff
+ */
+function condition({ leader, waitingFor }, cutOff) {
   if (!leader) {
-    return `stopped, and waiting for ${waitingFor}`;
+    return `${cutOff ? "out of reach" : "stopped"}, and waiting for ${waitingFor}`;
   }
   return waitingFor ? `running; to be whole it needs ${waitingFor}` : "running, and caught up";
 }

@@ -61,10 +61,8 @@ export class ConnectorView {
     poll(
       REFRESH_MS,
       closed,
-      () => this.refresh(),
-      (error) => {
-        this.problem.textContent = error.message;
-      },
+      async () => this.present(await call("describe", { connector: name })),
+      (error) => this.fail(error),
     );
   }
 
@@ -79,8 +77,19 @@ export class ConnectorView {
     this.closing.abort();
   }
 
-  async refresh() {
-    const description = await call("describe", { connector: this.name });
+  /**
+   * Old figures must not pass for new ones, so only the connector's shape stays.
+   * @param {Error} error
+   */
+  fail(error) {
+    if (this.latest) this.present({ ...this.latest.description, ends: [], unreachable: ["the connector"] });
+    this.element.classList.add("unknown");
+    this.problem.textContent = error.message;
+  }
+
+  /** @param {Description} description */
+  present(description) {
+    this.element.classList.remove("unknown");
     const atMs = performance.now();
     const shape = JSON.stringify([description.connector, description.nodes.map((node) => node.shard)]);
     const activity = activityOf(description, this.latest?.activity, (atMs - (this.latest?.atMs ?? 0)) / 1000);
@@ -147,7 +156,7 @@ export class ConnectorView {
       ...firstRows(
         servers.sort((left, right) => byName(left ?? "", right ?? "")),
         SERVERS_IN_LEGEND,
-        (server) => make("span", "row", swatch(this.colourOf(server)), make("span", "", server ?? "no leader")),
+        (server) => make("span", "row", swatch(this.colourOf(server)), make("span", "", server ?? "no leader known")),
       ),
       make("span", "name"),
       ...["region", "flowing", "idle", "buffer", "cut"].map((key) =>

@@ -6,6 +6,9 @@ import { counted, figure, firstRows, make } from "./dom.js";
 const LISTED_ITEMS = 20;
 const ITEM_CHARACTERS = 2000;
 
+/** Stands for all of a connector's buffers of dead letters. */
+export const DEAD_LETTERS = "dead letters";
+
 /**
  * @param {string} connector
  * @param {string} port
@@ -38,9 +41,10 @@ export async function portDetail(connector, port) {
  */
 export async function bufferDetail(connector, buffer) {
   const inspection = await call("inspect", { connector, limit: LISTED_ITEMS, asText: true });
-  const content = buffer.includes("->dead-letter")
-    ? inspection.deadLetters
-    : inspection.buffers.find((candidate) => candidate.name === buffer);
+  const content =
+    buffer === DEAD_LETTERS
+      ? inspection.deadLetters
+      : inspection.buffers.find((candidate) => candidate.name === buffer);
   return content ? items(inspection, content) : [make("p", "bad", "The connector has no such buffer.")];
 }
 

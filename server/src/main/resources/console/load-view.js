@@ -61,12 +61,12 @@ function connectors(top, byFill) {
   const ranked = byFill
     ? top.connectors.toSorted((left, right) => right.fill - left.fill || right.bufferedBytes - left.bufferedBytes)
     : top.connectors;
-  const most = Math.max(1, top.connectors[0].putsPerSecond);
+  const most = Math.max(1, busyness(top.connectors[0]));
   const rows = firstRows(ranked, LISTED, (connector) =>
     row(
       link(connector.name),
-      (byFill ? held(connector) : `${figure(connector.putsPerSecond)} puts/s`) + (connector.complete ? "" : " or more"),
-      byFill ? connector.fill : connector.putsPerSecond / most,
+      (byFill ? held(connector) : rates(connector)) + (connector.complete ? "" : " or more"),
+      byFill ? connector.fill : busyness(connector) / most,
     ),
   );
   return make("div", "card connectors", make("h3", "", "Connectors"), ...rows);
@@ -122,6 +122,16 @@ function link(connector) {
   const element = make("a", "name", connector);
   element.href = addressOf(connector);
   return keyed(connector, element);
+}
+
+/** @param {ConnectorLoad} connector */
+function busyness({ putsPerSecond, takesPerSecond }) {
+  return Math.max(putsPerSecond, takesPerSecond);
+}
+
+/** @param {ConnectorLoad} connector */
+function rates({ putsPerSecond, takesPerSecond }) {
+  return `${figure(putsPerSecond)} puts/s · ${figure(takesPerSecond)} takes/s`;
 }
 
 /** @param {{bufferedItems: number, bufferedBytes: number}} holder */

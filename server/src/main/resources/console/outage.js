@@ -4,7 +4,15 @@ import { byName, find, firstRows, keyed, make, show } from "./dom.js";
 const HEARTBEAT_MS = 400;
 const LINKED_SERVERS = 12;
 
-/** Says so when the page's own server stops answering, marks the page as old, and links to the other servers. */
+/**
+ * Whether the server that answered reaches no majority. It cannot tell whether the others are down or it is cut off.
+ * @param {Status} status
+ */
+export function isCutOff(status) {
+  return !status.catalog.leader && 2 * status.servers.filter((server) => server.up).length <= status.servers.length;
+}
+
+/** Says so when the page's own server stops answering or is cut off, and links to the other servers. */
 export class Outage {
   banner = find("outage", HTMLElement);
   /** @type {{status: Status, at: Date} | undefined} */
@@ -36,16 +44,23 @@ export class Outage {
   }
 
   render() {
-    this.banner.hidden = !this.old;
     const { status, at } = this.latest ?? {};
+    const cutOff = status !== undefined && isCutOff(status);
+    this.banner.hidden = !this.old && !cutOff;
+    const [headline, detail] = this.old
+      ? [
+          this.silent ? `${this.headline}.` : "The server answers again.",
+          at ? `What you see is old: it is from ${at.toLocaleTimeString("en-GB")}.` : "",
+        ]
+      : [`Server ${status?.answeredBy} cannot reach the others.`, "They may be down, or running without it."];
     const others = (status?.servers ?? [])
       .filter((server) => server.id !== status?.answeredBy && /^https?:\/\//.test(server.http))
       .sort((left, right) => Number(right.up) - Number(left.up) || byName(left.id, right.id));
     show(this.banner, [
-      make("strong", "", this.silent ? `${this.headline}.` : "The server answers again."),
-      make("span", "", at ? `What you see is old: it is from ${at.toLocaleTimeString("en-GB")}.` : ""),
+      make("strong", "", headline),
+      make("span", "", detail),
       ...firstRows(others, LINKED_SERVERS, (server) => {
-        const link = make("a", "", `Open on ${server.id}${server.up ? "" : " (was down)"}`);
+        const link = make("a", "", `Open on ${server.id}${server.up || cutOff ? "" : " (was down)"}`);
         link.href = `${server.http}/${location.hash}`;
         return keyed(link.href, link);
       }),

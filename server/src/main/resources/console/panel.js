@@ -1,7 +1,7 @@
 import { endKey } from "./activity.js";
 import { addressOf } from "./address.js";
 import { poll } from "./api.js";
-import { bufferDetail, fillOf, portDetail } from "./details.js";
+import { bufferDetail, DEAD_LETTERS, fillOf, portDetail } from "./details.js";
 import { bar, button, byName, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 
 const REFRESH_MS = 1500;
@@ -64,9 +64,9 @@ export class Panel {
       ...deployed.flatMap((buffer) => ifSilent("pop", buffer.name, buffer.capacity)),
     ].sort((left, right) => byName(left.name, right.name));
     const ports = ["put", "take"].flatMap((kind) => listed.filter((end) => end.kind === kind));
-    const buffers = listed
-      .filter((end) => end.kind === "pop" && (end.waiting !== 0 || !end.name.includes("->dead-letter")))
-      .sort((left, right) => urgency(right) - urgency(left));
+    const buffers = withDeadLettersAsOne(listed.filter((end) => end.kind === "pop")).sort(
+      (left, right) => urgency(right) - urgency(left),
+    );
     this.render = () => {
       /** @param {Listed} end */
       const wanted = (end) => end.name.toLowerCase().includes(this.search.value.toLowerCase());
@@ -162,6 +162,20 @@ export class Panel {
       (error) => present([make("p", "bad", error.message)]),
     );
   }
+}
+
+/**
+ * Each fragment that can fail has a buffer for its dead letters, but the cluster lists their items only all together.
+ * @param {Listed[]} buffers
+ * @returns {Listed[]}
+ */
+function withDeadLettersAsOne(buffers) {
+  const dead = buffers.filter((buffer) => buffer.name.includes("->dead-letter"));
+  /** @param {(buffer: Listed) => number} count */
+  const sum = (count) => dead.reduce((total, buffer) => total + count(buffer), 0);
+  const waiting = dead.some((buffer) => buffer.waiting === null) ? null : sum((buffer) => buffer.waiting ?? 0);
+  const all = { kind: "pop", name: DEAD_LETTERS, waiting, capacity: sum((buffer) => buffer.capacity), perSecond: 0 };
+  return [...buffers.filter((buffer) => !dead.includes(buffer)), ...(waiting === 0 ? [] : [all])];
 }
 
 /**

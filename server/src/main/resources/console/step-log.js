@@ -1,5 +1,6 @@
 import { poll, trace } from "./api.js";
 import { button, figure, make, show } from "./dom.js";
+import { inTurn } from "./turns.js";
 
 const KEPT_STEPS = 6;
 const REDRAW_MS = 250;
@@ -16,6 +17,7 @@ const REST_MS = 1000;
 export function stepLog(connector, closed) {
   const rows = make("div", "steps", make("p", "quiet", "Waiting for a step…"));
   const note = make("span", "quiet");
+  const problem = make("span", "bad");
   const toggle = button("", () => (following.signal.aborted ? follow() : pause()));
   let following = new AbortController();
   /** @type {string[]} */
@@ -37,7 +39,7 @@ export function stepLog(connector, closed) {
       signal,
       () => followAWhile(signal),
       (error) => {
-        note.textContent = error.message;
+        problem.textContent = error.message;
       },
     );
   }
@@ -48,22 +50,42 @@ export function stepLog(connector, closed) {
     const signal = AbortSignal.any([stopped, enough.signal]);
     // A browser has few connections to a server, and a hidden tab must not keep one.
     document.addEventListener("visibilitychange", () => enough.abort(), { signal });
-    const timer = setInterval(redraw, REDRAW_MS);
-    const startedMs = performance.now();
-    let seen = 0;
     try {
-      await trace(connector, signal, (lines) => {
-        latest = latest.concat(lines).slice(-KEPT_STEPS);
-        seen += lines.length;
-        const fast = seen >= STEPS_AT_A_TIME && seen > (performance.now() - startedMs) / 20;
-        if (fast || performance.now() - startedMs > REST_MS)
-          note.textContent = fast ? "A sample: there are too many to show" : "";
-        if (fast) enough.abort();
-      });
+      await inTurn(signal, (othersWait) => read(signal, enough, othersWait));
     } catch (error) {
       if (!signal.aborted) throw error;
     } finally {
       enough.abort();
+    }
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @param {AbortController} enough
+   * @param {() => Promise<boolean>} othersWait
+   */
+  async function read(signal, enough, othersWait) {
+    const startedMs = performance.now();
+    let seen = 0;
+    /** @param {string} why */
+    const rest = (why) => {
+      note.textContent = `A sample: ${why}`;
+      enough.abort();
+    };
+    const timer = setInterval(async () => {
+      redraw();
+      if (performance.now() - startedMs < REST_MS) return;
+      if (await othersWait()) rest("this server's pages take turns");
+      else if (!signal.aborted) note.textContent = "";
+    }, REDRAW_MS);
+    try {
+      await trace(connector, signal, (lines) => {
+        problem.textContent = "";
+        latest = latest.concat(lines).slice(-KEPT_STEPS);
+        seen += lines.length;
+        if (seen >= STEPS_AT_A_TIME && seen > (performance.now() - startedMs) / 20) rest("there are too many to show");
+      });
+    } finally {
       clearInterval(timer);
       redraw();
     }
@@ -74,7 +96,12 @@ export function stepLog(connector, closed) {
   }
 
   follow();
-  return make("section", "card log", make("div", "row", make("h3", "name", "Latest steps"), note, toggle), rows);
+  return make(
+    "section",
+    "card log",
+    make("div", "row", make("h3", "name", "Latest steps"), problem, note, toggle),
+    rows,
+  );
 }
 
 /** @param {Step} step */

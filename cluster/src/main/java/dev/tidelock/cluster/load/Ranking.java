@@ -47,7 +47,8 @@ public final class Ranking {
                 catalog.deployments().stream()
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                         .map(ranking::connector)
-                        .sorted(Comparator.comparingDouble(Top.ConnectorLoad::putsPerSecond)
+                        .sorted(Comparator.comparingDouble((Top.ConnectorLoad load) ->
+                                        Math.max(load.putsPerSecond(), load.takesPerSecond()))
                                 .thenComparingDouble(Top.ConnectorLoad::stepsPerSecond)
                                 .thenComparingLong(Top.ConnectorLoad::bufferedBytes)
                                 .reversed())

@@ -28,7 +28,8 @@ final class ConsoleFiles {
             "/panel.js",
             "/picture.js",
             "/shapes.js",
-            "/step-log.js");
+            "/step-log.js",
+            "/turns.js");
 
     private ConsoleFiles() {}
 

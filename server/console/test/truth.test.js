@@ -1,0 +1,136 @@
+import assert from "node:assert/strict";
+import { after, before, describe, it } from "node:test";
+import { poll } from "../../src/main/resources/console/api.js";
+import { startBrowser, startCluster, visit } from "./harness.js";
+
+describe("polling", () => {
+  it("keeps its pace after a stall, and slows down for a task that is always slow", async (test) => {
+    let nowMs = 0;
+    /** @type {number[]} */
+    const pauses = [];
+    const tookMs = [10, 4500, 4500, 10, 1000, 1000, 1000, 1000, 1000];
+    const stop = new AbortController();
+    Object.assign(globalThis, { document: { hidden: false } });
+    test.mock.method(performance, "now", () => nowMs);
+    test.mock.method(globalThis, "setTimeout", (/** @type {() => void} */ wake, /** @type {number} */ pauseMs) => {
+      if (pauses.push(pauseMs) === tookMs.length) stop.abort();
+      wake();
+    });
+    const task = async () => {
+      nowMs += tookMs[pauses.length];
+    };
+    await poll(2000, stop.signal, task, assert.fail);
+    assert.deepEqual(pauses, [...Array(8).fill(2000), 4000]);
+  });
+});
+
+describe("what the console says", { timeout: 600_000 }, () => {
+  /** @type {Awaited<ReturnType<typeof startCluster>>} */
+  let cluster;
+  /** @type {import("playwright-core").Browser} */
+  let browser;
+  before(async () => {
+    cluster = await startCluster();
+    browser = await startBrowser();
+  });
+  after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+  /** @param {string} name */
+  const deployQueue = (name) => cluster.deploy(name, `import reo.fifo; ${name}(in, out) { fifo<100000>(in, out) }`);
+
+  /**
+   * Makes one request after another at a port while a test runs.
+   * @param {"put" | "take"} method
+   * @param {string} port
+   * @param {number} pauseMs
+   * @param {() => Promise<void>} test
+   */
+  async function whileBusy(method, port, pauseMs, test) {
+    let running = true;
+    const load = (async () => {
+      for (let seq = 1; running; seq++) {
+        await cluster.post(method, { port, client: "busy", seq, ...(method === "put" ? { value: seq } : {}) });
+        await new Promise((resolve) => setTimeout(resolve, pauseMs));
+      }
+    })();
+    try {
+      await test();
+    } finally {
+      running = false;
+      await load;
+    }
+  }
+
+  it("shows no figures for a connector that has been undeployed", async () => {
+    await deployQueue("gone");
+    await whileBusy("put", "gone/in", 20, () =>
+      visit(browser, `${cluster.url}/#connector=gone`, async (page) => {
+        await page.locator(".facts", { hasText: "flowing" }).waitFor();
+        await cluster.run("undeploy", "gone", "--force");
+        await page.locator(".unknown .facts", { hasText: "flow not known" }).waitFor();
+        assert.doesNotMatch((await page.locator("aside").textContent()) ?? "", /\d\/s|\d of/);
+      }),
+    );
+  });
+
+  it("drops the error of an idle connector's steps once the server answers again", async () => {
+    await deployQueue("idle");
+    await visit(browser, cluster.url, async (page) => {
+      await page.route("**/v1/trace", (route) => route.abort());
+      await page.getByRole("navigation").getByRole("link", { name: "idle" }).click();
+      const error = page.locator(".log").getByText("This server does not answer");
+      await error.waitFor();
+      await page.unrouteAll({ behavior: "wait" });
+      await error.waitFor({ state: "hidden" });
+    });
+  });
+
+  it("lists as many dead letters as the row that was chosen counts", async () => {
+    const treo = `import reo.fifo; import reo.transformer; failing(a, b, x, y) {
+      fifo<4>(a, p) transformer<"value.teu">(p, q) fifo<4>(q, x)
+      fifo<4>(b, r) transformer<"value.teu">(r, s) fifo<4>(s, y) }`;
+    await cluster.deploy("failing", treo);
+    for (const [client, port] of ["a", "a", "b"].entries()) {
+      await cluster.post("put", { port: `failing/${port}`, client: `w${client}`, seq: 1, value: {} });
+    }
+    await visit(browser, `${cluster.url}/#connector=failing`, async (page) => {
+      const rows = page.locator(".buffers button", { hasText: "dead" });
+      await rows.filter({ hasText: "3 of" }).click();
+      await page.getByText("3 items").waitFor();
+      assert.equal(await rows.count(), 1);
+    });
+  });
+
+  it("ranks a connector that is only being read by its takes", async () => {
+    const treo = "import reo.variable; read(in, out) { variable(in, out) }";
+    await Promise.all([cluster.deploy("read", treo), deployQueue("written")]);
+    await cluster.post("put", { port: "read/in", client: "w", seq: 1, value: 1 });
+    const ranked = () =>
+      visit(browser, cluster.url, async (page) => {
+        const hasText = /^Connectorsread0 puts\/s · [1-9][\d,]* takes.*written[1-9]\d* puts/;
+        await page.locator(".load .connectors", { hasText }).waitFor();
+      });
+    await whileBusy("put", "written/in", 500, () => whileBusy("take", "read/out", 0, ranked));
+  });
+
+  it("serves more pages at once than a browser has connections", async () => {
+    await deployQueue("watched");
+    const context = await browser.newContext();
+    context.setDefaultTimeout(60_000);
+    try {
+      /** @type {import("./harness.js").Page[]} */
+      const pages = [];
+      while (pages.length < 8) {
+        const page = await context.newPage();
+        await page.goto(`${cluster.url}/#connector=watched`);
+        await page.locator(".facts", { hasText: "at rest" }).waitFor();
+        pages.push(page);
+      }
+      await whileBusy("put", "watched/in", 200, async () => {
+        for (const page of pages) await page.locator(".step").first().waitFor();
+      });
+    } finally {
+      await context.close();
+    }
+  });
+});

@@ -1,0 +1,21 @@
+// A browser has six connections to a server for all its pages together, and a trace keeps one.
+
+const LOCKS = ["trace 1", "trace 2"];
+
+/**
+ * Runs a task that keeps a connection, in turns with the server's other pages.
+ * @param {AbortSignal} signal
+ * @param {(othersWait: () => Promise<boolean>) => Promise<void>} task should end soon once others wait
+ */
+export async function inTurn(signal, task) {
+  // Only a page that came over TLS or from loopback has locks.
+  if (!navigator.locks) {
+    return task(async () => true);
+  }
+  const { held = [], pending = [] } = await navigator.locks.query();
+  /** @param {string} name */
+  const users = (name) => [...held, ...pending].filter((lock) => lock.name === name).length;
+  const [name] = LOCKS.toSorted((left, right) => users(left) - users(right));
+  const othersWait = async () => (await navigator.locks.query()).pending?.some((lock) => lock.name === name) ?? false;
+  await navigator.locks.request(name, { signal }, () => task(othersWait));
+}
