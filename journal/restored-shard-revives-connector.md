@@ -12,6 +12,9 @@ oldest deployment of its name.
 those that were superseded. `Moves.expect` and `turnAway` compare the number of moves too. A part from an earlier stay, or one caught while it
 arrived, counts as lost in `status`.
 
+A backup from when the shard had other members waited for them for ever, or led alone, and `recover` refused it. `status` now asks for `recover`,
+which accepts. The leader does not mend that by itself, since one with a stale view would undo a real move.
+
 **Cost.** A frozen stray keeps its memory. It is erased only when the same deployment moves back, since a shard has one place for each.
 
 **Tests.** `RestoreTest.anOldShardRevivesNoPartThatHasLeftIt` and `StraysTest`.

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -222,6 +223,40 @@ class RestoreTest {
             cluster.admin().undeploy(new Undeploy("queue", true));
             cluster.deploy("queue", QUEUE, split);
             cluster.awaitWhole();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aShardFromWhenItHadOtherCopiesAsksForRecoverAndKeepsItsItems(int size) throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, Arrays.copyOf(SERVERS, size))) {
+            cluster.deploy("queue", QUEUE, TestCluster.at("*", "a"));
+            put(cluster, "queue", 1);
+            int id = cluster.shardOf("queue", "in").id();
+            String shard = "groups/shard-" + id;
+            cluster.reconfigure(0, SERVERS);
+            backUp(cluster, "a1", shard);
+            if (size == 1) {
+                cluster.start("b1", "c1");
+            } else {
+                cluster.start("c2");
+                cluster.awaitWhole();
+                cluster.admin().drain(new Membership.Drain("c1", false));
+                TestCluster.await(() -> cluster.member("c1").holdsCopies(), holds -> !holds);
+            }
+            cluster.awaitWhole();
+
+            String[] holders = {"a1", "b1", size == 1 ? "c1" : "c2"};
+            lose(cluster, shard, holders);
+            putBack(cluster, "a1", shard);
+            cluster.start(holders);
+            TestCluster.await(
+                    () -> cluster.shardOf("queue", "in"),
+                    found -> String.valueOf(found.waitingFor()).contains("`recover`"));
+            TestCluster.await(() -> cluster.admin().recover(new Membership.Recover(id, "a1", true)), _ -> true);
+
+            cluster.awaitWhole();
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
     }
 

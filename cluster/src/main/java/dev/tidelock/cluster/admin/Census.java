@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,22 @@ final class Census {
                 .map(Map.Entry::getKey);
     }
 
+    /**
+     * Whether the log that counts, the leader's or else every one, names other members than the catalog does, as a backup
+     * from before a move of copies will. No move mends that, since the catalog sees no need for one.
+     */
+    boolean hasOutdatedMembers(Shard shard) {
+        Map<String, CopyReport> copies = copies(shard.id());
+        List<CopyReport> logs = leader(shard.id())
+                .map(server -> List.of(Objects.requireNonNull(copies.get(server))))
+                .orElseGet(() ->
+                        copies.values().stream().filter(copy -> copy.term() > 0).toList());
+        Set<String> members = Set.copyOf(shard.copies());
+        return !shard.moving()
+                && !logs.isEmpty()
+                && logs.stream().noneMatch(log -> members.equals(Set.copyOf(log.members())));
+    }
+
     private static boolean hasFollowing(CopyReport leader, Map<String, CopyReport> copies) {
         long deserters = leader.members().stream()
                 .map(copies::get)
@@ -180,6 +197,9 @@ final class Census {
             } else if (lead != null && lead.lagging().contains(server)) {
                 needs.add("the copy on " + server + " to catch up");
             }
+        }
+        if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
+            needs.add("`recover`, if this lasts, since its log is from when it had other copies");
         }
         if (shard.moving()) {
             needs.add("its move to " + String.join(", ", shard.target()));

@@ -39,9 +39,7 @@ final class Recovery {
         List<String> everyone = view.get().members().stream()
                 .map(enrolment -> enrolment.server().id())
                 .toList();
-        if (id == Shard.CATALOG) {
-            follower.fetchFrom(everyone, Duration.ofSeconds(3));
-        }
+        follower.fetchFrom(everyone, Duration.ofSeconds(3));
         Catalog catalog = view.get();
         Shard shard = catalog.shards().get(id);
         if (shard == null) {
@@ -60,21 +58,23 @@ final class Recovery {
                 .map(census.copies(id)::get)
                 .filter(report -> !lost.isEmpty() && survivors.containsAll(report.members()))
                 .isPresent();
-        if (!forced && census.leader(id).isPresent()) {
+        boolean outdated = census.hasOutdatedMembers(shard);
+        if (!forced && !outdated && census.leader(id).isPresent()) {
             throw refuse(label + " has a leader, and repairs itself");
         }
         if (!survivors.contains(request.server())) {
             throw refuse("no copy of " + label + " answers on server " + request.server() + "; its copies are on "
                     + String.join(", ", shard.holders()));
         }
-        if (lost.isEmpty() && census.copies(id).values().stream().noneMatch(CopyReport::stranded)) {
+        if (lost.isEmpty() && !outdated && census.copies(id).values().stream().noneMatch(CopyReport::stranded)) {
             throw refuse("every copy of " + label + " answers, so none is lost; `status` says what it waits for");
         }
         if (id != Shard.CATALOG && census.leader(Shard.CATALOG).isEmpty()) {
             throw refuse("the catalog has no leader; recover it first, as shard 0");
         }
         if (!request.confirm() && lost.isEmpty()) {
-            throw refuse("recovering " + label + " goes on with what damage has left of it, which may be nothing:"
+            throw refuse("recovering " + label
+                    + " goes on with what damage or a backup has left of it, which may be nothing:"
                     + " acknowledged items may vanish or be delivered twice. Confirm to go on");
         } else if (!request.confirm()) {
             throw refuse("recovering " + label + " gives up its copies on " + String.join(", ", lost)
