@@ -36,13 +36,13 @@ final class Certainty {
         circuit = region.circuit;
     }
 
-    /** Whether a step is sure to exist, through the end unless that is none. Puts carry what suits them best. */
+    /**
+     * Whether a step is sure to exist, through the end unless that is none. Puts carry what suits them best. Only a real
+     * item proves that there is one on which no expression fails.
+     */
     static boolean fires(Network network, Region region, Region.Stores stores, int end) {
-        // One real item has few candidates, so it goes before the unknown one, which may use up the budget.
-        List<Value> items = new ArrayList<>(network.samples);
-        items.add(1, View.UNKNOWN);
-        return items.stream()
-                .limit(Samples.testsItems(region.circuit) ? items.size() : 1)
+        return network.samples.stream()
+                .limit(Samples.testsItems(region.circuit) ? network.samples.size() : 1)
                 .anyMatch(item -> new Certainty(network, region).fires(stores, item, end));
     }
 
@@ -61,7 +61,7 @@ final class Certainty {
 
     /** The verdicts on unknown items that the candidate needs, or null if it rests on more than verdicts. */
     private @Nullable Map<String, Boolean> verdicts(Colouring candidate) {
-        if (candidate.guessed || region.refusesPut(candidate)) {
+        if (candidate.guessed || region.refusesPut(candidate) || !region.isSureToRun(candidate)) {
             return null;
         }
         Map<String, Boolean> verdicts = new HashMap<>();

@@ -2,6 +2,7 @@ package dev.tidelock.automaton;
 
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ final class Region implements View {
     private final Decision.Preferences preferences;
     private final Search search;
     private @Nullable Judge judge;
+    private @Nullable BitSet fedWithoutEnds;
     private Stores stores = Stores.FREE;
     private List<Value> puts = ANY_ITEM;
     private boolean cutShort;
@@ -128,6 +130,62 @@ final class Region implements View {
             }
         }
         return false;
+    }
+
+    /** Whether the candidate surely moves an item at a port or buffer, or changes a cell. Other steps are not run. */
+    boolean hasEffect(Colouring candidate) {
+        return candidate.failure != null || atoms(candidate).anyMatch(atom -> hasEffect(candidate, atom));
+    }
+
+    /** Whether the candidate, or one that rules it out, has an effect. A high input may be fed by steps that have none. */
+    boolean isSureToRun(Colouring candidate) {
+        return hasEffect(candidate)
+                && atoms(candidate)
+                        .noneMatch(atom -> circuit.kind[atom] == Kind.PRIORITY_MERGER
+                                && candidate.mode[atom] != circuit.firstWire[atom]
+                                && fedWithoutEnds().get(circuit.firstNode(atom)));
+    }
+
+    private static IntStream atoms(Colouring candidate) {
+        return IntStream.range(0, candidate.changes()).map(candidate::drawnIn).filter(atom -> atom != Circuit.NONE);
+    }
+
+    private boolean hasEffect(Colouring candidate, int atom) {
+        if (atom < circuit.ends) {
+            return circuit.end(atom).kind() != End.Kind.PUSH || stores.hasRoom(storeOf[atom]);
+        }
+        return circuit.kind[atom] == Kind.RULES
+                && IntStream.of(circuit.rules(atom).rows[candidate.mode[atom]].cells)
+                        .anyMatch(cell -> surelyDiffer(cell(cell), candidate.nextCell[cell]));
+    }
+
+    private static boolean surelyDiffer(@Nullable Value left, @Nullable Value right) {
+        if (left == null || right == null) {
+            Value other = left == null ? right : left;
+            return other != null && !View.perhapsEmpty(other);
+        }
+        return !View.unknown(left) && !View.unknown(right) && !left.equals(right);
+    }
+
+    /** The nodes downstream of a spout, or of a rule that gives items of its own. */
+    private BitSet fedWithoutEnds() {
+        if (fedWithoutEnds == null) {
+            fedWithoutEnds = new BitSet();
+            IntSet reached = new IntSet(circuit.atoms);
+            IntStream.of(origins).filter(origin -> origin >= circuit.terminals).forEach(reached::add);
+            for (int i = 0; i < reached.size(); i++) {
+                for (int wire = circuit.firstOutput[reached.get(i)];
+                        wire < circuit.firstWire[reached.get(i) + 1];
+                        wire++) {
+                    if (!fedWithoutEnds.get(circuit.nodeOf[wire])) {
+                        fedWithoutEnds.set(circuit.nodeOf[wire]);
+                        IntStream.of(circuit.readers[circuit.nodeOf[wire]])
+                                .forEach(reader -> reached.add(circuit.atomOf[reader]));
+                    }
+                }
+            }
+        }
+        return fedWithoutEnds;
     }
 
     private boolean isPut(int end) {

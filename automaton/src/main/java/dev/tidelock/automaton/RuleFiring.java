@@ -1,5 +1,6 @@
 package dev.tidelock.automaton;
 
+import dev.tidelock.model.End;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
@@ -243,6 +244,7 @@ final class RuleFiring {
         Value[] arguments = new Value[term.arguments().size()];
         Value unknown = null;
         int suspect = Circuit.NONE;
+        boolean unknownCell = false;
         for (int i = 0; i < arguments.length; i++) {
             Value argument = evaluate(term.arguments().get(i));
             if (argument == null) {
@@ -252,11 +254,14 @@ final class RuleFiring {
             if (View.unknown(argument) && !View.perhapsEmpty(unknown)) {
                 unknown = argument;
             }
+            unknownCell |= View.unknown(argument) && origin != Circuit.NONE && circuit.kind[origin] == Kind.CELL;
             colouring.inspect(origin);
             suspect = likelierAtFault(suspect, origin);
         }
         origin = suspect;
         if (unknown != null) {
+            // The cell may hold something for which every put is refused.
+            colouring.guessed |= unknownCell && circuit.end(suspect).kind() == End.Kind.PUT;
             return unknown;
         }
         try {

@@ -86,9 +86,24 @@ final class Samples {
             CelExpr parent = node.parent().map(CelNavigableExpr::expr).orElseGet(() -> CelExpr.ofNotSet(0));
             if (path != null && parent.getKind() != CelExpr.ExprKind.Kind.SELECT) {
                 Set<Object> options = contents.computeIfAbsent(path, _ -> new LinkedHashSet<>());
-                parent.callOrDefault().args().forEach(sibling -> options.addAll(near(sibling.constantOrDefault())));
+                options.addAll(suiting(parent.callOrDefault(), node.expr()));
+                if (options.stream().noneMatch(List.class::isInstance)) {
+                    parent.callOrDefault().args().forEach(sibling -> options.addAll(near(sibling.constantOrDefault())));
+                }
             }
         });
+    }
+
+    /** What an operand must be for a function not to fail, where no constant beside it tells. A macro's range is in {@code dyn}. */
+    private static List<Object> suiting(CelExpr.CelCall call, CelExpr operand) {
+        return switch (call.function()) {
+            case "dyn", "size" -> List.of(List.of(), List.of(1L, 2L));
+            case "@in" -> call.args().getLast().id() == operand.id() ? List.of(List.of()) : List.of();
+            case "_[_]" -> call.args().getFirst().id() == operand.id() ? List.of(List.of(1L, 2L)) : List.of();
+            case "timestamp" -> List.of("2000-01-01T00:00:00Z");
+            case "duration" -> List.of("1s");
+            default -> List.of();
+        };
     }
 
     private static List<Object> near(CelConstant constant) {

@@ -60,7 +60,8 @@ record Witness(List<String> path, boolean shortest, List<String> state) {
         private boolean stuck(Contents contents) {
             for (Region region : network.regions) {
                 region.suppose(contents, Region.ANY_ITEM);
-                if (region.any(candidate -> !region.refusesPut(candidate)) || region.cutShort()) {
+                if (region.any(candidate -> !region.refusesPut(candidate) && region.hasEffect(candidate))
+                        || region.cutShort()) {
                     return false;
                 }
             }

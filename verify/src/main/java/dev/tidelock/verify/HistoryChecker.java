@@ -176,7 +176,7 @@ public final class HistoryChecker {
             replayed.get().finish(emptied).violations().forEach(report::add);
         }
         if (report.findings().clean()) {
-            search(recording);
+            search(recording, emptied);
         }
         if (replayed.isPresent() && report.findings().clean() && readersGaveUp(recording)) {
             for (Violation missing : replayed.get().finish(true).violations()) {
@@ -187,13 +187,15 @@ public final class HistoryChecker {
         return report.findings();
     }
 
-    private void search(Recording recording) {
-        Search.Result result = new Search(recording.wiring, recording.items, recording.clients(), arrivalBoundNs)
+    private void search(Recording recording, boolean emptied) {
+        Search.Result result = new Search(
+                        recording.wiring, recording.items, recording.clients(), arrivalBoundNs, emptied)
                 .run(SPARE_WORK, fresh);
         switch (result.verdict()) {
             case EXPLAINED -> {}
             case IMPOSSIBLE ->
                 recording.report.add(Violation.Kind.NOT_ALLOWED, 1, "%s: %s", recording.name, result.text());
+            case LOST -> recording.report.add(Violation.Kind.LOST, 1, "%s: %s", recording.name, result.text());
             case UNDECIDED -> recording.report.undecided(recording.name + ": " + result.text());
         }
     }

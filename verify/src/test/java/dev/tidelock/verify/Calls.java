@@ -6,6 +6,19 @@ import dev.tidelock.model.Value;
 final class Calls {
     private Calls() {}
 
+    static Call unanswered(Call call) {
+        return new Call(
+                call.op(),
+                call.port(),
+                call.client(),
+                call.seq(),
+                call.value(),
+                call.sentNs(),
+                Call.NEVER,
+                Outcome.UNKNOWN,
+                null);
+    }
+
     static Call withValue(Call call, Value value) {
         return new Call(
                 call.op(),

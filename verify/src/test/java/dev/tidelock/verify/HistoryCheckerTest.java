@@ -206,6 +206,26 @@ class HistoryCheckerTest {
                 .containsExactly(Kind.LOST);
     }
 
+    @ParameterizedTest(name = "{0}: {1} {2}")
+    @CsvSource(delimiter = '|', textBlock = """
+            queue  | LOST | a 1 0 9 s; a 1 10 19 t; x 1 20 29 u; x _ 30 99 -
+            queue  |      | a 1 0 9 s; a 1 10 19 t; x 1 20 29 u; x 1 30 39 v; x _ 40 99 -
+            queue  |      | a 1 0 9 s; a 1 10 19 ?; x 1 20 29 u; x _ 30 99 -
+            chain  | LOST | a 1 0 9 s; a 1 10 19 t; x 1 20 29 u; x _ 30 99 -
+            double | LOST | a 1 0 9 s; x _ 10 99 -
+            halve  | LOST | a 1 0 9 s; x _ 10 99 -
+            halve  |      | a 0 0 9 s; x _ 10 99 -
+            shed   | LOST | a 1 0 9 s; x _ 10 99 -
+            shed   |      | a 1 0 9 s; a 2 10 19 t; x 1 20 29 u; x _ 30 99 -
+            """)
+    void aDrainedRunLeavesNothingThatAReaderCouldGet(String name, @Nullable Kind kind, String history) {
+        Findings findings = check(checker(name).drained(true), history);
+        assertThat(findings.violations())
+                .extracting(Violation::kind)
+                .containsExactlyElementsOf(Stream.ofNullable(kind).toList());
+        assertThat(findings.undecided()).isEmpty();
+    }
+
     @Test
     void anEarlierRunMayHaveMovedATokenOn() {
         String history = "a 1 0 9 s; y 1 0 9 s; a 2 10 19 t; x 2 10 19 t";

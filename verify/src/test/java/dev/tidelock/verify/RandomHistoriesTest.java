@@ -82,6 +82,22 @@ class RandomHistoriesTest {
     }
 
     @Test
+    void drainedHistoriesOfAnyConnectorAndValuesAreExplained() {
+        assertNoAlarms(seed -> {
+            Connector connector = RandomConnectors.generate(seed);
+            LongFunction<Value> values = count -> number(seed % 4 == 0 ? count % 3 : count);
+            List<Call> calls = new ReferenceRun(connector, seed, false, values).runAndDrain(EVENTS);
+            List<Call> seen = (calls == null ? List.<Call>of() : calls)
+                    .stream()
+                            .map(call -> seed % 3 == 0 && call.op() == Operation.PUT && call.seq() % 5 == 0
+                                    ? Calls.unanswered(call)
+                                    : call)
+                            .toList();
+            return check(connector, seen, true);
+        });
+    }
+
+    @Test
     void theLiveCheckerAcceptsRightRunsOfAnyConnector() {
         assertNoAlarms(seed -> {
             Connector connector = RandomConnectors.generate(seed);

@@ -7,6 +7,7 @@ import dev.tidelock.automaton.Deadlocks.Verdict;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.reference.Reference;
 import dev.tidelock.verify.reference.Request;
 import dev.tidelock.verify.reference.State;
@@ -55,7 +56,7 @@ class DeadlockAgreementTest {
         for (int visits = 0; !open.isEmpty() && visits < MOST_STATES; visits++) {
             State state = open.remove();
             List<Step> candidates = reference.candidates(state, all);
-            stuck |= candidates.isEmpty();
+            stuck |= candidates.stream().noneMatch(step -> isRun(reference, state, step));
             for (Step step : candidates) {
                 assertThat(step.served().keySet())
                         .as("%s", deployment)
@@ -73,6 +74,16 @@ class DeadlockAgreementTest {
         } else if (open.isEmpty()) {
             assertThat(report.verdict()).as("%s %s", deployment, report).isNotEqualTo(Verdict.PROVEN);
         }
+    }
+
+    /** A step that uses no port or buffer and changes no cell is not run. */
+    private static boolean isRun(Reference reference, State state, Step step) {
+        Wiring wiring = reference.wiring();
+        return !step.served().isEmpty()
+                || !step.next().equals(state)
+                || step.wires().stream()
+                        .map(wire -> wiring.wire(wire).channel())
+                        .anyMatch(channel -> channel != Wiring.NONE && wiring.isBuffer(channel));
     }
 
     private static boolean allowed(Reference reference, State state, Step step) {

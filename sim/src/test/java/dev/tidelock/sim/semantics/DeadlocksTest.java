@@ -144,6 +144,19 @@ class DeadlocksTest {
         assertThat(report.path()).hasSize(40);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            UNDECIDED @ main(a, b) { transformer<"{'tonnes': value.kg / 1000}">(a, x) filter<"value.weight > 20">(x, b) }
+            NONE      @ main(a, b) { transformer<"{'tonnes': value.kg / 1000}">(a, x) filter<"value.tonnes > 20">(x, b) }
+            NONE      @ main(a, b) { filter<"value.tags.exists(t, t == 'x') && timestamp(value.at).getHours() < 9">(a, b) }
+            PROVEN    @ main(a, b) { fifo1(a, x) syncdrain(a, x) sync(x, b) syncspout(p, q) }
+            UNDECIDED @ main(a) { syncspout(p, q) prioritymerger(p, a, x) }
+            UNDECIDED @ main(a) { sum(a) } sum(a?) { #RBA {a} $s = *, $s' = a {a} $s != *, $s' = $s + a }
+            """)
+    void onlyStepsThatAreRunRuleOutADeadlock(Verdict verdict, String definition) {
+        assertThat(analyse(definition).verdict()).isEqualTo(verdict);
+    }
+
     @Test
     void whatCannotBeToldIsUndecided() {
         String hidden = """

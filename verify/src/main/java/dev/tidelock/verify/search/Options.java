@@ -146,7 +146,7 @@ final class Options {
     }
 
     /** How many operations a move supposes to have happened, for which nothing in the history speaks. */
-    private long guesses(Move move) {
+    long guesses(Move move) {
         return move.served().stream()
                 .filter(served -> served.op().uncertain() && !foresight.mustHaveFired(served.op()))
                 .count();
@@ -202,8 +202,10 @@ final class Options {
                 .toList();
     }
 
-    private boolean collectHidden(Purpose purpose, int number, List<Move> moves, int limit) {
+    /** The moves that set an item aside, since an expression may fail on it. */
+    List<Move> deadLetters(int number) {
         Layout.Region region = layout.regions.get(number);
+        List<Move> moves = new ArrayList<>();
         for (int buffer : region.fallible) {
             Item head = store.head(buffer);
             Move aside = head == null ? null : Move.deadLetter(number, new Move.Stored(buffer, head));
@@ -217,6 +219,12 @@ final class Options {
         if (!region.fallibleAutomata.isEmpty()) {
             collectFailingCells(number, moves);
         }
+        return moves;
+    }
+
+    private boolean collectHidden(Purpose purpose, int number, List<Move> moves, int limit) {
+        Layout.Region region = layout.regions.get(number);
+        moves.addAll(deadLetters(number));
         boolean nothingToMove = region.foreseeable
                 && (region.popped.isEmpty()
                         ? !unsureRegions.get(number)

@@ -1,5 +1,7 @@
 package dev.tidelock.verify.search;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterators;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.verify.meaning.Values;
@@ -29,6 +31,8 @@ public final class Search {
     public enum Verdict {
         EXPLAINED,
         IMPOSSIBLE,
+        /** The steps can be explained, but not that the readers then waited in vain. */
+        LOST,
         UNDECIDED
     }
 
@@ -61,6 +65,7 @@ public final class Search {
     private final Enumerator enumerator;
     private final Foresight foresight;
     private final Options options;
+    private final @Nullable Rest rest;
     private final List<Made> made = new ArrayList<>();
     private final BitSet dirtyRegions = new BitSet();
     private long movesMade;
@@ -72,8 +77,9 @@ public final class Search {
      * Prepares a search. This takes over the clients and items, so there can be only one for them.
      *
      * @param arrivalBoundNs a request that got its answer is taken to have been waiting from this long after it was sent
+     * @param drained whether, at the end, the readers waited until nothing more arrived
      */
-    public Search(Wiring wiring, Items items, List<Client> clients, long arrivalBoundNs) {
+    public Search(Wiring wiring, Items items, List<Client> clients, long arrivalBoundNs, boolean drained) {
         layout = new Layout(wiring);
         store = new Store(wiring, items);
         schedule = new Schedule(wiring, clients, arrivalBoundNs);
@@ -81,6 +87,7 @@ public final class Search {
         foresight = new Foresight(layout, schedule);
         Context context = new Context(layout, schedule, enumerator, wiring.has(Values::makes));
         options = new Options(layout, store, schedule, enumerator, foresight, context);
+        rest = drained ? new Rest(layout, store, schedule, enumerator, options) : null;
     }
 
     /**
@@ -98,7 +105,8 @@ public final class Search {
         List<Result> results = new ArrayList<>(List.of(fromNew));
         new EarlierUse(layout, store, schedule, enumerator).any(() -> {
             results.add(runWithin(workLimit));
-            return results.getLast().verdict() != Verdict.IMPOSSIBLE;
+            return results.getLast().verdict() == Verdict.EXPLAINED
+                    || results.getLast().verdict() == Verdict.UNDECIDED;
         });
         // The last has the furthest obstacle, as that is kept from one attempt to the next.
         return fromNew.verdict() == Verdict.UNDECIDED && results.getLast().verdict() != Verdict.EXPLAINED
@@ -127,6 +135,9 @@ public final class Search {
             if (!boundMet && options.incomplete) {
                 return new Result(Verdict.UNDECIDED, "a region has too many ways to fire; at best, " + progress);
             }
+            if (!boundMet && mostPlaced == schedule.total() && rest != null) {
+                return new Result(rest.unsure ? Verdict.UNDECIDED : Verdict.LOST, progress);
+            }
             if (!boundMet) {
                 return new Result(Verdict.IMPOSSIBLE, progress);
             }
@@ -147,8 +158,13 @@ public final class Search {
         while (work() <= workLimit) {
             int placedBefore = schedule.placed();
             makeForcedMoves();
-            if (schedule.placed() == schedule.total()) {
+            if (schedule.placed() == schedule.total() && (rest == null || rest.reached())) {
                 return true;
+            }
+            if (schedule.placed() == schedule.total() && rest != null && mostPlaced < schedule.total()) {
+                mostPlaced = schedule.total();
+                obstacle = requireNonNullElse(rest.due, "items may still be under way")
+                        + ", though the readers waited to the end";
             }
             hiddenRun = schedule.placed() > placedBefore ? 0 : hiddenRun;
             long state = store.hash() + schedule.hash();
@@ -217,7 +233,8 @@ public final class Search {
             for (int region = dirtyRegions.nextSetBit(0); region >= 0; region = dirtyRegions.nextSetBit(0)) {
                 dirtyRegions.clear(region);
                 Move move = options.forced(region);
-                if (move != null) {
+                // A put that need not have happened could leave an item that the readers never got.
+                if (move != null && (rest == null || move.firing() != null || options.guesses(move) == 0)) {
                     make(move);
                 }
             }
