@@ -36,6 +36,9 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
         if (deployment == null) {
             return null;
         }
+        if (deployment.layout().ports().containsKey(port)) {
+            throw Waiting.unavailable(connector + " has just been deployed");
+        }
         Layout.ClosedPort closed = deployment.layout().closedPorts().get(port);
         if (deployment.stage().settled()) {
             return closed == null
