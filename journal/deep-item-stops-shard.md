@@ -8,6 +8,6 @@
   result, on a thread with a stack of 64 MB (`LargeStack`). An overflow that happens even so fails only the expression. Parsing and the
   comparison of items in rules no longer recurse; the latter had the same fault.
 - **Cost.** Two switches of thread for each such evaluation.
-- **Test.** `EvaluationLimitsTest`, on a small stack.
+- **Test.** `EvaluationLimitsTest`, on a small stack. `ArchitectureTest` allows no thread in the automaton, so that seeds replay. It exempts this one class, whose caller waits.
 - **Wrong guess.** Our own parser, at one frame a level, seemed safe. It overflowed the test's stack of 400 KB. Catching the overflow and
   trying again was not chosen, since an overflow inside a class's initialiser breaks that class for good.
