@@ -12,8 +12,12 @@
 #define BOTH_VOUCH     2  /* a start needs the witness as well as the partner */
 #define CONFIRMED      3  /* a promise binds until a holder has confirmed its revocation */
 #define TICKET         4  /* a holder takes a promise only with the ticket of its present slot */
-#define START_VOIDS    5  /* the second pass of every start clears the partner's slot */
+#define START_VOIDS    5  /* the second pass of every start clears the partner's slot of all but a promise that it keeps */
 #define STANDS_IN      6  /* the floor includes the promise's position */
+#define INHERITS       7  /* a copy is bound by the promise that its start has left standing */
+#define ONE_TOLD       8  /* a copy that stops tells only its partner, so it cannot start with the third alone */
+#define WITNESSED      9  /* a copy that has crashed needs a promise, since its disk may be old */
+#define HOLDER_FREES  10  /* a copy that has lost both holders stays bound, so they must not fail together */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
@@ -35,6 +39,8 @@ byte held[2], ticket[2];
 byte lodging[2], lodgingTicket[2];
 byte floor;
 bool asked;
+byte kept;
+bool thirdHolds;
 
 inline clear(holder) { held[holder] = 0; ticket[holder]++ }
 
@@ -50,23 +56,28 @@ end:
   :: d_step { open && !leaving && acknowledged < DEALS && (promise == 0 || !has(KEEPS_WORD)) ->
        acknowledged++; thirdKnows = acknowledged }
   :: d_step { open && !leaving && promise == 0 && made < PROMISES -> make(true) }
-  :: d_step { open && !leaving && made < PROMISES -> leaving = true; make(false) }
+  :: d_step { open && !leaving && made < PROMISES -> leaving = true; make(false); thirdHolds = !has(ONE_TOLD) }
+  :: d_step { promise != 0 && !leaving && revoking && !has(HOLDER_FREES) -> promise = 0; revoking = false }
   :: d_step { promise != 0 && !leaving && !revoking -> revoking = true; promise = (has(CONFIRMED) -> promise : 0) }
   :: d_step { open -> open = false; leaving = false; revoking = false; promise = 0 }
 
   /* The first pass hears the third copy, or else the holders. */
-  :: d_step { !open && !asked -> asked = true; floor = thirdKnows }
+  :: d_step { !open && !asked -> asked = true; floor = thirdKnows; thirdHolds = false }
   :: d_step { !open && !asked && held[PARTNER] != 0 &&
          (!witnessed[held[PARTNER]] || held[WITNESS] == held[PARTNER] || !has(BOTH_VOUCH)) ->
-       asked = true; floor = (has(STANDS_IN) -> position[held[PARTNER]] : 0) }
-  :: d_step { !open && asked -> asked = false; floor = 0 }
+       asked = true; floor = (has(STANDS_IN) -> position[held[PARTNER]] : 0);
+       kept = (witnessed[held[PARTNER]] -> held[PARTNER] : 0) }
+  :: d_step { !open && !asked && !has(WITNESSED) -> asked = true }
+  :: d_step { !open && !asked && thirdHolds -> assert(position[made] >= acknowledged || thirdKnows >= acknowledged) }
+  :: d_step { !open && asked -> asked = false; floor = 0; kept = 0 }
   :: d_step { !open && asked && ticket[PARTNER] < TICKETS ->
        if
-       :: has(START_VOIDS) -> clear(PARTNER)
+       :: has(START_VOIDS) -> held[PARTNER] = (held[PARTNER] == kept -> kept : 0); ticket[PARTNER]++
        :: else
        fi;
        assert(floor >= acknowledged || partnerKnows >= acknowledged);
-       open = true; asked = false; floor = 0 }
+       promise = (has(INHERITS) -> kept : 0);
+       open = true; asked = false; floor = 0; kept = 0 }
   od
 }
 

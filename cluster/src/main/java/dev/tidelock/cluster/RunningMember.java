@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import dev.tidelock.cluster.admin.AdminDesk;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.catalog.NearestWitnesses;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.load.Audience;
@@ -69,10 +70,7 @@ final class RunningMember implements Member {
                         view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
         pieces.register(transport::close);
         Replication replication = Replication.start(
-                transport,
-                folder.groups(),
-                config.timing().replication(),
-                () -> view.get().nearest(self));
+                transport, folder.groups(), config.timing().replication(), new NearestWitnesses(self, view::get));
         pieces.register(replication::close);
         calls = new Calls(transport);
         pieces.register(calls::close);

@@ -7,21 +7,13 @@ import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** One server's copies of Raft groups. The methods here block on the disk, but never on another server. */
 public interface Replication extends AutoCloseable {
-    /**
-     * Keeps each group in a folder under {@code directory}. The caller closes the transport, after this.
-     *
-     * @param witnesses other servers, first those most likely to be in reach when this one is. While a group's third
-     *     copy is away, one of them vouches for this copy if it restarts. It must not block.
-     */
-    static Replication start(
-            Transport transport, Path directory, ReplicationOptions options, Supplier<List<String>> witnesses)
+    /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
+    static Replication start(Transport transport, Path directory, ReplicationOptions options, Witnesses witnesses)
             throws IOException {
         return new Replicas(Surroundings.real(transport, Disk.LOCAL, witnesses), directory, options);
     }

@@ -41,7 +41,7 @@ final class BenchmarkServer implements StateMachine {
                         null,
                         proxyPort == 0 ? null : new InetSocketAddress(loopback, proxyPort)));
         Replication replication =
-                Replication.start(transport, Path.of(arguments[1]), ReplicationOptions.DEFAULT, List::of);
+                Replication.start(transport, Path.of(arguments[1]), ReplicationOptions.DEFAULT, (_, _) -> List.of());
         var server = new BenchmarkServer();
         Group group = replication.startGroup("loaded", List.of("a", "b", "c"), server);
         for (int i = 1; i < Integer.parseInt(arguments[2]); i++) {

@@ -105,7 +105,7 @@ final class TestCluster implements AutoCloseable {
                 Surroundings.real(
                         MutedTransport.of(transport, () -> id.equals(muted)),
                         disks.getOrDefault(id, Disk.LOCAL),
-                        () -> List.copyOf(witnesses.keySet())),
+                        (_, _) -> List.copyOf(witnesses.keySet())),
                 root.resolve(id),
                 options);
     }

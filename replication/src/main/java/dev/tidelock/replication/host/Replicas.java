@@ -33,7 +33,7 @@ public final class Replicas implements Replication {
     private final ReplicationOptions options;
     private final Map<String, Replica> running = new ConcurrentSkipListMap<>();
 
-    /** Promises in groups that have no copy here. It belongs to the loop. */
+    /** The promises that this server witnesses, whether or not it is being given a copy. It belongs to the loop. */
     private final Map<String, Custody> witnessed = new HashMap<>();
 
     // Guarded by this.
@@ -52,27 +52,33 @@ public final class Replicas implements Replication {
 
     private void route(String from, byte[] bytes) {
         Envelope envelope = Envelope.decode(bytes);
-        Replica replica = running.get(envelope.groupId());
+        String groupId = envelope.groupId();
+        Message message = envelope.message();
+        if (message instanceof Message.Promising || message instanceof Message.Question) {
+            witness(from, groupId, message);
+        }
+        Replica replica = running.get(groupId);
         if (replica != null) {
-            // Its copy hears revocations from now on.
-            witnessed.remove(envelope.groupId());
-            replica.receive(from, envelope.message());
+            replica.receive(from, message);
         } else {
-            witness(from, new Post(surroundings.messenger(), envelope.groupId(), 0), envelope.message());
+            post(groupId).decline(from, message, "it runs no copy of " + groupId);
         }
     }
 
-    private void witness(String from, Post post, Message message) {
-        Custody custody =
-                witnessed.computeIfAbsent(post.groupId, _ -> new Custody(surroundings.random()::nextLong, post::send));
+    private void witness(String from, String groupId, Message message) {
+        Custody custody = witnessed.computeIfAbsent(
+                groupId, _ -> new Custody(surroundings.random()::nextLong, post(groupId)::send));
         if (!(message instanceof Message.Lodge lodge)
                 || lodge.promise().witness().equals(surroundings.messenger().serverId())) {
             custody.hear(from, message);
         }
         if (custody.isEmpty()) {
-            witnessed.remove(post.groupId);
+            witnessed.remove(groupId);
         }
-        post.decline(from, message, "it runs no copy of " + post.groupId);
+    }
+
+    private Post post(String groupId) {
+        return new Post(surroundings.messenger(), groupId, 0);
     }
 
     @Override

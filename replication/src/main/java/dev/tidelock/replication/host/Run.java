@@ -225,8 +225,8 @@ final class Run implements Host {
     }
 
     @Override
-    public List<String> witnesses() {
-        return setting.surroundings.witnesses().get();
+    public List<String> witnesses(String partner, String third) {
+        return setting.surroundings.witnesses().beside(partner, third);
     }
 
     @Override

@@ -2,10 +2,10 @@ package dev.tidelock.replication.host;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tidelock.net.Messenger;
+import dev.tidelock.replication.Witnesses;
 import dev.tidelock.replication.storage.Disk;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -16,18 +16,13 @@ import java.util.random.RandomGenerator;
  *
  * @param workers each gives a new sequence of tasks, which run beside the loop and may block
  * @param random safe from any thread, and unpredictable to clients
- * @param witnesses see {@link dev.tidelock.replication.Replication#start}
  */
 public record Surroundings(
-        Messenger messenger,
-        Disk disk,
-        Supplier<Executor> workers,
-        RandomGenerator random,
-        Supplier<List<String>> witnesses) {
+        Messenger messenger, Disk disk, Supplier<Executor> workers, RandomGenerator random, Witnesses witnesses) {
     /** There are only as many threads as have lately been busy at once. */
     private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("disk", true));
 
-    public static Surroundings real(Messenger messenger, Disk disk, Supplier<List<String>> witnesses) {
+    public static Surroundings real(Messenger messenger, Disk disk, Witnesses witnesses) {
         return new Surroundings(
                 messenger, disk, () -> MoreExecutors.newSequentialExecutor(THREADS), new SecureRandom(), witnesses);
     }

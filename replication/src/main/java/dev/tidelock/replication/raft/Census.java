@@ -43,13 +43,13 @@ final class Census {
         absent.add(serverId);
     }
 
-    /** Lets a promise stand in for the third copy, once the partner has answered and the members are still the same. */
+    /** Lets a promise stand in for the third copy, once the partner has answered and the promise still applies. */
     void excuseThird(Promise promise) {
         Members members = promise.members();
         Answer partner = answers.get(promise.partner());
         if (partner != null
-                && partner.members().equals(members)
-                && newest().members().equals(members)) {
+                && promise.appliesTo(self, partner.members())
+                && promise.appliesTo(self, newest().members())) {
             var standIn =
                     new Answer(promise.term(), promise.position(), false, members, Answer.Change.none(members), false);
             members.current().forEach(server -> answers.putIfAbsent(server, standIn));

@@ -15,20 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Promise}s that a partner or a witness holds for one group. They are in memory, since forgetting one is safe. */
 public final class Custody {
     /** A promise is taken only if it quotes the ticket, so that a late one cannot return after its slot was cleared. */
-    private static final class Slot {
-        final long ticket;
-
-        @Nullable
-        Promise promise;
-
-        /** The nonce of the one pass of questions that may use it. */
-        @Nullable
-        Long claimant;
-
-        Slot(long ticket) {
-            this.ticket = ticket;
-        }
-    }
+    private record Slot(long ticket, @Nullable Promise promise) {}
 
     private final LongSupplier random;
     private final BiConsumer<String, Message> send;
@@ -49,40 +36,46 @@ public final class Custody {
             case Lodge lodge -> lodge(from, lodge);
             case Revoke revoke -> {
                 slots.remove(from);
-                send.accept(from, new Revoked(revoke.promiseId()));
+                send.accept(from, new Revoked(revoke.nonce()));
             }
-            case Question question -> question(from, question.nonce());
+            case Question question -> question(from, question);
             default -> {}
         }
     }
 
     private void lodge(String from, Lodge lodge) {
-        Slot slot = slots.computeIfAbsent(from, _ -> new Slot(random.getAsLong()));
-        boolean taken = slot.ticket == lodge.ticket() && slot.claimant == null;
+        long ticket = slots.computeIfAbsent(from, _ -> new Slot(random.getAsLong(), null))
+                .ticket();
+        boolean taken = ticket == lodge.ticket();
         if (taken) {
-            slot.promise = lodge.promise();
-        } else if (slot.claimant != null) {
-            slot = new Slot(random.getAsLong());
-            slots.put(from, slot);
+            slots.put(from, new Slot(ticket, lodge.promise()));
         }
-        send.accept(from, new Lodged(lodge.promise().id(), slot.ticket, taken));
+        send.accept(from, new Lodged(lodge.promise().id(), ticket, taken));
     }
 
-    /** A copy that asks has started again. Its second pass, without which it takes no part, ends the promise. */
-    private void question(String from, long nonce) {
+    /**
+     * A copy that asks has started again. Its second pass, without which it takes no part, ends every promise that it
+     * does not go on keeping, and any that is still on its way.
+     */
+    private void question(String from, Question question) {
         Slot slot = slots.get(from);
-        if (slot != null && slot.promise != null && (slot.claimant == null || slot.claimant == nonce)) {
-            slot.claimant = nonce;
-            send.accept(from, new Vouch(nonce, slot.promise));
+        Promise promise = slot == null ? null : slot.promise();
+        if (!question.voids()) {
+            if (promise != null) {
+                send.accept(from, new Vouch(question.nonce(), promise));
+            }
+        } else if (promise != null && promise.id() == question.keptPromiseId()) {
+            slots.put(from, new Slot(random.getAsLong(), promise));
         } else {
             slots.remove(from);
         }
     }
 
-    /** A promise says nothing of a group whose members have changed, even if they change back. */
+    /** Forgets the promises that do not apply to these members, since they would seem to again after a change back. */
     void keepOnly(Members members) {
-        slots.values()
-                .removeIf(
-                        slot -> slot.promise != null && !slot.promise.members().equals(members));
+        slots.entrySet().removeIf(held -> {
+            Promise promise = held.getValue().promise();
+            return promise != null && !promise.appliesTo(held.getKey(), members);
+        });
     }
 }

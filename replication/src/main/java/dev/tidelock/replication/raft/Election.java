@@ -23,6 +23,9 @@ final class Election {
     private static final long FIRST_CANDIDACY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LAST_CANDIDACY_NANOS = 8 * FIRST_CANDIDACY_NANOS;
 
+    /** An heir's call for votes takes a round trip to come, and no link with a longer one could keep a leader. */
+    private static final long HEIRS_TURN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Campaign(boolean pre, long nonce, Set<String> grants) {}
 
     private final Raft raft;
@@ -30,6 +33,7 @@ final class Election {
     private final Map<String, Long> mayGiveWayAgainNanos = new HashMap<>();
     private @Nullable Campaign campaign;
     private long dueNanos;
+    private @Nullable String watchedHeir;
     private long retryNanos = FIRST_RETRY_NANOS;
 
     /** It doubles with each term without a leader: a vote takes an fsync, and on a slow disk no fixed wait would do. */
@@ -44,7 +48,7 @@ final class Election {
     }
 
     long dueNanos() {
-        return dueNanos;
+        return watchedHeir == null ? dueNanos : Math.min(dueNanos, host.suspectedFromNanos(watchedHeir));
     }
 
     /**
@@ -60,6 +64,7 @@ final class Election {
     void settle() {
         campaign = null;
         dueNanos = 0;
+        watchedHeir = null;
         awaitsWinnerUntilNanos = 0;
         retryNanos = FIRST_RETRY_NANOS;
         candidacyNanos = FIRST_CANDIDACY_NANOS;
@@ -72,8 +77,20 @@ final class Election {
         dueNanos = host.nowNanos() + GIVING_WAY_NANOS;
     }
 
+    /**
+     * Leaves the election to the leader's successor, however far away that is.
+     *
+     * @param watched the successor, if this copy has been in touch with it and so would notice its failure
+     */
+    void awaitHeir(@Nullable String watched) {
+        campaign = null;
+        dueNanos = host.nowNanos() + HEIRS_TURN_NANOS;
+        watchedHeir = watched;
+    }
+
     /** Tries again soon, since the other copy may notice the loss a moment later; and less often as time goes by. */
     void askForPreVotes() {
+        watchedHeir = null;
         dueNanos = host.nowNanos() + retryNanos + Math.floorMod(host.randomLong(), retryNanos);
         retryNanos = Math.min(retryNanos + retryNanos / 8, LAST_RETRY_NANOS);
         // A copy whose disk has stalled could not win, and would only make the others give way.
@@ -171,6 +188,7 @@ final class Election {
     }
 
     private void awaitWinner() {
+        watchedHeir = null;
         awaitsWinnerUntilNanos = host.nowNanos() + candidacyNanos;
         dueNanos = awaitsWinnerUntilNanos;
     }

@@ -54,10 +54,10 @@ public record Envelope(String groupId, Message message) {
             case Pair m -> out.kind('P').numbers(m.term());
             case Lodge m -> out.kind('L').numbers(m.ticket()).promise(m.promise());
             case Lodged m -> out.kind('l').numbers(m.promiseId(), m.ticket()).flag(m.taken());
-            case Revoke m -> out.kind('K').numbers(m.promiseId());
-            case Revoked m -> out.kind('k').numbers(m.promiseId());
+            case Revoke m -> out.kind('K').numbers(m.nonce());
+            case Revoked m -> out.kind('k').numbers(m.nonce());
             case Vouch m -> out.kind('V').numbers(m.nonce()).promise(m.promise());
-            case Question m -> out.kind('q').numbers(m.nonce());
+            case Question m -> out.kind('q').numbers(m.nonce()).flag(m.voids()).numbers(m.keptPromiseId());
             case Reply m -> out.kind('y').numbers(m.nonce()).answer(m.answer());
             case Absent m -> out.kind('x').numbers(m.nonce()).text(m.reason());
             case Fetch m -> out.kind('f').numbers(m.transfer(), m.offset());
@@ -92,7 +92,7 @@ public record Envelope(String groupId, Message message) {
             case 'K' -> new Revoke(in.readLong());
             case 'k' -> new Revoked(in.readLong());
             case 'V' -> new Vouch(in.readLong(), reader.promise());
-            case 'q' -> new Question(in.readLong());
+            case 'q' -> new Question(in.readLong(), in.readBoolean(), in.readLong());
             case 'y' -> new Reply(in.readLong(), reader.answer());
             case 'x' -> new Absent(in.readLong(), in.readUTF());
             case 'f' -> new Fetch(in.readLong(), in.readLong());

@@ -5,11 +5,13 @@ import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *       committed and has vanished. It stays open meanwhile, having forgotten nothing more.
  * </ol>
  *
- * A copy whose {@link Promise} still stands need not hear from the third.
+ * A copy whose {@link Promise} still stands need not hear from the third. It goes on keeping that promise, which so
+ * serves the next start too.
  */
 final class Gate {
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -85,7 +88,9 @@ final class Gate {
             pass = new Census(raft.self, raft.answer(), raft.plan.members(), raft.plan.forced());
             nonce = host.randomLong();
         }
-        Sets.union(pass.toAsk(), callers).forEach(server -> host.send(server, new Message.Question(nonce)));
+        var question = new Message.Question(
+                nonce, firstPass != null && !open, inherited().map(Promise::id).orElse(0L));
+        Sets.union(pass.toAsk(), callers).forEach(server -> host.send(server, question));
         List.copyOf(vouched.values()).forEach(this::askWitness);
         review(pass);
     }
@@ -131,14 +136,24 @@ final class Gate {
 
     private void askWitness(Promise promise) {
         if (firstPass == null && !promise.witness().isEmpty() && !vouched.containsKey(promise.witness())) {
-            host.send(promise.witness(), new Message.Question(nonce));
+            host.send(promise.witness(), new Message.Question(nonce, false, 0));
         }
     }
 
+    private Stream<Promise> standing() {
+        return vouched.values().stream()
+                .filter(promise -> promise.holders().stream().allMatch(holder -> promise.equals(vouched.get(holder))));
+    }
+
+    /** Not one without a witness, from which nobody could free this copy if the partner died. */
+    private Optional<Promise> inherited() {
+        return standing()
+                .filter(promise -> !promise.witness().isEmpty() && !raft.plan.forced())
+                .findFirst();
+    }
+
     private void review(Census census) {
-        vouched.values().stream()
-                .filter(promise -> promise.holders().stream().allMatch(holder -> promise.equals(vouched.get(holder))))
-                .forEach(census::excuseThird);
+        standing().forEach(census::excuseThird);
         if (!census.missing().isEmpty()) {
             return;
         }
@@ -159,6 +174,7 @@ final class Gate {
         floor = Comparators.max(first.floor(), census.floor());
         if (!open) {
             open = true;
+            inherited().ifPresent(raft.pairing::inherit);
             vouched.clear();
             spentTerm = Math.max(first.highestTerm(), census.highestTerm());
             raft.admit(spentTerm);

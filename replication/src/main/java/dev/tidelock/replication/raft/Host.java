@@ -27,8 +27,8 @@ public interface Host {
     /** Whether something beside the copies says that the group has held records. */
     boolean hadRecords();
 
-    /** Servers that could hold this copy's {@link Promise}, the best first. */
-    List<String> witnesses();
+    /** See {@link dev.tidelock.replication.Witnesses#beside}. */
+    List<String> witnesses(String partner, String third);
 
     /** The reason completes a sentence that begins with the leader's name. */
     void lostLeader(String leader, String reason);

@@ -165,10 +165,10 @@ public final class Leader {
     }
 
     private void pairIfAlone() {
-        List<String> present = followers.keySet().stream()
-                .filter(server -> follower(server).isPresent())
-                .toList();
-        if (followers.size() == 2 && present.size() == 1) {
+        List<String> others = raft.others();
+        List<String> present =
+                others.stream().filter(server -> follower(server).isPresent()).toList();
+        if (others.size() == 2 && present.size() == 1) {
             raft.pairing.want(present.getFirst());
             host.send(present.getFirst(), new Message.Pair(term));
         }
@@ -307,6 +307,9 @@ public final class Leader {
     void resign(String heir, String reason) {
         followers.keySet().forEach(server -> host.send(server, new Message.Resign(term, heir)));
         raft.stepDown(reason);
+        if (!heir.isEmpty()) {
+            raft.election.awaitHeir(heir);
+        }
     }
 
     void end() {

@@ -46,15 +46,21 @@ public sealed interface Message {
     /** If it was not taken, it may be lodged again with this ticket. */
     record Lodged(long promiseId, long ticket, boolean taken) implements Promising {}
 
-    record Revoke(long promiseId) implements Promising {}
+    /** The nonce keeps a confirmation from before a restart, which the promise has outlived, from counting. */
+    record Revoke(long nonce) implements Promising {}
 
-    record Revoked(long promiseId) implements Promising {}
+    record Revoked(long nonce) implements Promising {}
 
     /** Comes before the reply to a question, from a server that holds the asker's promise. */
     record Vouch(long nonce, Promise promise) implements Promising {}
 
-    /** From a copy that has just started; see {@link Gate}. */
-    record Question(long nonce) implements Message {}
+    /**
+     * From a copy that has just started; see {@link Gate}.
+     *
+     * @param voids whether the receiver must forget any promise of the asker's but the one that is kept
+     * @param keptPromiseId the promise that the asker will go on keeping, or 0
+     */
+    record Question(long nonce, boolean voids, long keptPromiseId) implements Message {}
 
     record Reply(long nonce, Answer answer) implements Message {}
 

@@ -1,6 +1,7 @@
 package dev.tidelock.replication.raft;
 
 import com.google.common.collect.Comparators;
+import dev.tidelock.replication.raft.Message.InTerm;
 import dev.tidelock.replication.raft.Message.Lodge;
 import dev.tidelock.replication.raft.Message.Lodged;
 import dev.tidelock.replication.raft.Message.Revoke;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>free -> keeping -> revoking -> free</pre>
  *
  * A restart needs both holders to vouch, and a revocation either to confirm. So if the partner dies and the third copy
- * returns, the witness alone frees this one.
+ * returns, the witness alone frees this one. That is why the witness must not fail together with the partner.
  */
 final class Pairing {
     private static final long RETRY_NANOS = Leader.HEARTBEAT_NANOS;
@@ -34,6 +35,7 @@ final class Pairing {
     private final Set<String> lodgedWith = new HashSet<>();
     private @Nullable Promise promise;
     private boolean revoking;
+    private long revocation;
     private boolean leaving;
     private long wantedSinceNanos;
     private long wantedNanos = -Long.MAX_VALUE / 2;
@@ -46,9 +48,39 @@ final class Pairing {
         this.host = raft.host;
     }
 
-    /** Whether this copy may hear a message that bears on terms or entries. */
-    boolean admits(String from) {
-        return !leaving && (promise == null || promise.partner().equals(from));
+    /** Whether this copy may hear a message. It may hear a newcomer catch up, since that one counts for nothing yet. */
+    boolean admits(String from, InTerm message) {
+        return !leaving
+                && (promise == null
+                        || promise.partner().equals(from)
+                        || (isNewcomersReply(from, message) && promise.members().equals(raft.log.members())));
+    }
+
+    /** Begins to revoke the promise for a message that was not admitted, unless the pair does as well without it. */
+    void turnAway(String from, InTerm message) {
+        // A pre-vote would be refused anyway, and may come from a copy that only this one hears.
+        boolean futile = raft.leader() != null && message instanceof Message.VoteRequest request && request.pre();
+        // The pair is a majority of the old members and of the new, and a restart needs the promise until they change.
+        boolean needless = isNewcomersReply(from, message) && !raft.log.areMembersCommitted();
+        if (!futile && !needless) {
+            wantedSinceNanos = host.nowNanos();
+            if (promise != null && !revoking && !leaving) {
+                beginRevoking();
+                retry(promise);
+            }
+        }
+    }
+
+    private boolean isNewcomersReply(String from, InTerm message) {
+        return (message instanceof Message.Saved || message instanceof Message.Mismatch)
+                && promise != null
+                && !promise.members().current().contains(from)
+                && promise.appliesTo(raft.self, raft.log.members());
+    }
+
+    private void beginRevoking() {
+        revoking = true;
+        revocation = host.randomLong();
     }
 
     /** To be called at each heartbeat at which the leader has one follower. */
@@ -59,21 +91,29 @@ final class Pairing {
         }
         wantedNanos = now;
         List<String> witnesses = promise == null && now - wantedSinceNanos >= SETTLING_NANOS && canPromiseTo(partner)
-                ? host.witnesses().stream()
-                        .filter(server -> !raft.log.members().all().contains(server))
-                        .toList()
+                ? witnessesBeside(partner)
                 : List.of();
         if (!witnesses.isEmpty()) {
             make(partner, witnesses.get(witnessesTried % witnesses.size()));
         }
     }
 
-    /** Begins to revoke the promise, if there is one. */
-    void end() {
-        wantedSinceNanos = host.nowNanos();
-        if (promise != null && !revoking && !leaving) {
-            revoking = true;
-            retry(promise);
+    private List<String> witnessesBeside(String partner) {
+        List<String> members = raft.log.members().all();
+        String third = raft.others().stream()
+                .filter(server -> !server.equals(partner))
+                .findFirst()
+                .orElseThrow();
+        return host.witnesses(partner, third).stream()
+                .filter(server -> !members.contains(server))
+                .toList();
+    }
+
+    /** Goes on keeping a promise from before this start. */
+    void inherit(Promise made) {
+        if (!leaving) {
+            wantedNanos = host.nowNanos();
+            keep(made);
         }
     }
 
@@ -113,7 +153,10 @@ final class Pairing {
 
     private void make(String partner, String witness) {
         Position position = Comparators.max(raft.log.last(), raft.gate.floor());
-        var made = new Promise(host.randomLong(), partner, witness, raft.term(), position, raft.log.members());
+        keep(new Promise(host.randomLong(), partner, witness, raft.term(), position, raft.log.members()));
+    }
+
+    private void keep(Promise made) {
         promise = made;
         revoking = false;
         tickets.clear();
@@ -138,9 +181,12 @@ final class Pairing {
             return;
         }
         boolean witnessIsSilent = now - witnessHeardNanos > SETTLING_NANOS;
-        if (!revoking && !leaving && (witnessIsSilent || now - wantedNanos > SETTLING_NANOS)) {
+        // It lasts through an election between the two, when there is nobody to renew it.
+        wantedNanos = raft.leader() == null ? now : wantedNanos;
+        boolean useless = now - wantedNanos > SETTLING_NANOS || now >= host.suspectedFromNanos(promise.partner());
+        if (!revoking && !leaving && (witnessIsSilent || useless)) {
             witnessesTried += witnessIsSilent ? 1 : 0;
-            revoking = true;
+            beginRevoking();
         }
         retry(promise);
     }
@@ -152,7 +198,7 @@ final class Pairing {
     }
 
     private void tell(String holder, Promise made) {
-        host.send(holder, revoking ? new Revoke(made.id()) : new Lodge(tickets.getOrDefault(holder, 0L), made));
+        host.send(holder, revoking ? new Revoke(revocation) : new Lodge(tickets.getOrDefault(holder, 0L), made));
     }
 
     void hear(String from, Message message) {
@@ -160,7 +206,7 @@ final class Pairing {
         if (made == null || !made.holders().contains(from)) {
             return;
         }
-        if (message instanceof Revoked revoked && revoking && revoked.promiseId() == made.id()) {
+        if (message instanceof Revoked revoked && revoking && revoked.nonce() == revocation) {
             promise = null;
         } else if (message instanceof Lodged lodged && !revoking && lodged.promiseId() == made.id()) {
             witnessHeardNanos = from.equals(made.witness()) ? host.nowNanos() : witnessHeardNanos;

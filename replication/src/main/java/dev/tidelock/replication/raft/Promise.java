@@ -13,4 +13,9 @@ public record Promise(long id, String partner, String witness, long term, Positi
     List<String> holders() {
         return witness.isEmpty() ? List.of(partner) : List.of(partner, witness);
     }
+
+    /** Whether it says anything of a group that has these members now: at most the third copy has been replaced. */
+    boolean appliesTo(String maker, Members now) {
+        return now.current().size() == 3 && now.current().containsAll(List.of(maker, partner));
+    }
 }

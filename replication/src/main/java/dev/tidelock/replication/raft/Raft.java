@@ -54,8 +54,8 @@ public final class Raft {
     final RaftLog log;
     final Gate gate;
     final Pairing pairing;
+    final Election election;
     private final Custody custody;
-    private final Election election;
     private long term;
     private String votedFor;
     private boolean incomplete;
@@ -223,21 +223,13 @@ public final class Raft {
     }
 
     public void receive(String from, Message message) {
-        // A partner's answer stands for all that the promiser has acknowledged since, so it must not have forgotten
-        // any.
-        if (!(message instanceof Message.Lodge) || hasReachedFloor()) {
+        if (!(message instanceof Message.Lodge lodge) || mayHold(from, lodge.promise())) {
             custody.hear(from, message);
         }
         switch (message) {
             case Message.Vouch vouch -> gate.hear(from, vouch);
             case Message.Promising _ -> pairing.hear(from, message);
-            case InTerm _
-            when !pairing.admits(from) -> {
-                // A pre-vote would be refused anyway, and may come from a copy that only this one hears.
-                if (leader == null || !(message instanceof VoteRequest request && request.pre())) {
-                    pairing.end();
-                }
-            }
+            case InTerm inTerm when !pairing.admits(from, inTerm) -> pairing.turnAway(from, inTerm);
             case Question question -> {
                 var reply = new Reply(question.nonce(), answer());
                 writes.afterSaved(() -> host.send(from, reply));
@@ -258,6 +250,11 @@ public final class Raft {
             }
             case Message.Transfer _ -> throw new IllegalArgumentException("a transfer is the host's business");
         }
+    }
+
+    /** A partner's answer stands for all that the maker has acknowledged since, so it must not have forgotten any. */
+    private boolean mayHold(String maker, Promise promise) {
+        return promise.partner().equals(self) && hasReachedFloor() && promise.appliesTo(maker, log.members());
     }
 
     private void receiveInTerm(String from, InTerm message) {
@@ -346,7 +343,7 @@ public final class Raft {
         if (resign.successor().equals(self) && mayWin(true)) {
             election.askForVotes();
         } else if (!resign.successor().isEmpty()) {
-            election.standBack();
+            election.awaitHeir(null);
         }
     }
 
@@ -357,7 +354,6 @@ public final class Raft {
     private void loseLeader(String reason) {
         if (leader != null) {
             host.lostLeader(leader, reason);
-            pairing.end();
             leader = null;
         }
     }
@@ -409,7 +405,6 @@ public final class Raft {
             leader = null;
             election.standBack();
             host.stoppedLeading(reason);
-            pairing.end();
         }
     }
 

@@ -150,8 +150,8 @@ final class Actor implements Host {
     }
 
     @Override
-    public List<String> witnesses() {
-        return List.of();
+    public List<String> witnesses(String partner, String third) {
+        return List.copyOf(stage.witnesses.keySet());
     }
 
     @Override

@@ -22,4 +22,21 @@ class ElectionTest {
                 .isGreaterThan(stage.actor("b").raft().dueNanos());
         assertThat(stage.actor("a").raft().dueNanos()).isGreaterThan(stage.nowNanos());
     }
+
+    @Test
+    void theNearCopiesLeaveTheElectionToADistantHeir() {
+        var stage = new Stage();
+        stage.play("group a b c; start a b c; deliver; tick a; deliver; handover a c");
+        for (int wait = 0; wait < 6; wait++) {
+            stage.play("pass 50; deliver a b");
+        }
+        assertThat(stage.play("quietly deliver")).containsExactly("c leads in term 2");
+    }
+
+    @Test
+    void aLeaderDoesNotWaitForAnHeirThatHasDied() {
+        var stage = new Stage();
+        stage.play("group a b c; start a b c; deliver; tick a; deliver; handover a c; crash c");
+        assertThat(stage.play("pass 1; quietly deliver")).containsExactly("a leads in term 2");
+    }
 }

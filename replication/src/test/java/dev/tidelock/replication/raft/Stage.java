@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +24,7 @@ final class Stage {
     private record Letter(String from, String to, Message message) {}
 
     private final Map<String, Actor> actors = new TreeMap<>();
+    final Map<String, Custody> witnesses = new TreeMap<>();
     private final List<Letter> inFlight = new ArrayList<>();
     private final List<Letter> delayed = new ArrayList<>();
     private final Set<List<String>> suspicions = new HashSet<>();
@@ -54,6 +56,10 @@ final class Stage {
                 .toList();
         switch (verb) {
             case "group" -> members = words;
+            case "witness" ->
+                words.forEach(id ->
+                        witnesses.put(id, new Custody(this::nextNonce, (to, message) -> post(id, to, message))));
+            case "pass" -> pass(Long.parseLong(words.getFirst()));
             case "disk" -> fill(named.getFirst(), words.subList(1, words.size()));
             case "start" -> named.forEach(actor -> actor.start(new Raft.Plan(members, false)));
             case "crash" -> named.forEach(Actor::crash);
@@ -116,12 +122,16 @@ final class Stage {
         actor.raft().tick();
     }
 
-    /** All lose touch for so long that nobody has a leader, and then these are the first to ask for pre-votes. */
-    private void campaign(List<Actor> candidates) {
-        nowNanos += Raft.LONGEST_SILENCE_NANOS;
-        actors.values().stream()
+    private void pass(long millis) {
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
+        List.copyOf(actors.values()).stream()
                 .filter(Actor::isUp)
                 .forEach(actor -> actor.raft().tick());
+    }
+
+    /** All lose touch for so long that nobody has a leader, and then these are the first to ask for pre-votes. */
+    private void campaign(List<Actor> candidates) {
+        pass(TimeUnit.NANOSECONDS.toMillis(Raft.LONGEST_SILENCE_NANOS));
         settle();
         inFlight.clear();
         candidates.forEach(this::tick);
@@ -151,6 +161,11 @@ final class Stage {
     }
 
     private void hand(Letter letter) {
+        Custody witness = witnesses.get(letter.to());
+        if (witness != null) {
+            witness.hear(letter.from(), letter.message());
+            return;
+        }
         Actor receiver = actor(letter.to());
         if (receiver.isUp()) {
             if (!quiet) {

@@ -13,6 +13,8 @@ enum Invariant {
     ELECTED_BY_A_MAJORITY,
     /** A leader moves its commit index only to an entry of its own term. */
     COMMITS_ONLY_ITS_OWN_TERM,
+    /** Once a copy has dealt with anyone but its partner, its promise has a holder that will not vouch for it. */
+    PROMISES_ARE_KEPT,
     /** Every copy applies the same records in the same order, and every snapshot stands for a prefix of them. */
     SAME_HISTORY,
     /** A new leader has every record that was committed, and no record of an earlier term commits after it begins. */

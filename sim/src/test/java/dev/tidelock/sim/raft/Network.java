@@ -85,7 +85,7 @@ final class Network {
                     link.lastArrivalNanos.merge(channel, Math.max(now, link.heldUntilNanos) + delayNanos, Math::max);
             world.clock.at(arrivalNanos, () -> to.endpoint().receive(from.id, channel, bytes));
         }
-        requireNonNull(world.groups.get(envelope.groupId())).referee.overhear(from, envelope.message());
+        requireNonNull(world.groups.get(envelope.groupId())).referee.overhear(from, to, envelope.message());
     }
 
     /** One process's end of the network. */

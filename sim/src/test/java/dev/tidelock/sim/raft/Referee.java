@@ -36,6 +36,7 @@ final class Referee {
 
     private final World world;
     private final List<State> history = new ArrayList<>(List.of(State.EMPTY));
+    private final Notary notary = new Notary();
     private Scrutineer scrutineer;
     private long servingTerm;
     private long confirmations;
@@ -96,7 +97,8 @@ final class Referee {
         }
     }
 
-    void overhear(Server from, Message message) {
+    void overhear(Server from, Server to, Message message) {
+        notary.overhear(from.id, to.id, message);
         scrutineer.overhear(from, message);
     }
 

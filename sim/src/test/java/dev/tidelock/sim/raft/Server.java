@@ -52,7 +52,11 @@ final class Server {
         threads = new Threads(world, () -> world.groups.values().forEach(group -> group.disks.noteIdle(this)));
         endpoint = world.network.new Endpoint(this, threads);
         var surroundings = new Surroundings(
-                endpoint, drive.disk, threads::worker, world.random.split(), () -> List.copyOf(world.servers.keySet()));
+                endpoint,
+                drive.disk,
+                threads::worker,
+                world.random.split(),
+                (_, _) -> List.copyOf(world.servers.keySet()));
         drive.heal();
         drive.withoutFaults(() -> replicas = new Replicas(surroundings, Drive.GROUPS, world.mix.options));
         world.groups.values().forEach(group -> group.tend(this));

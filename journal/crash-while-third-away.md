@@ -1,0 +1,32 @@
+# A second crash while the third copy was away stopped the shard
+
+**Found by** an independent model tester who checked recorded histories (`faults/crash_while_third_away.py`). One of its three failing cases is fixed.
+
+## One copy crashes twice: fixed
+
+**Cause.** A start used up the [promise](two-copies-serve.md) that let it pass the gate, even a start that was cut short. A new one came only 0.8 s after the next election.
+
+**Fix.** A copy that starts on a witnessed promise goes on keeping it. The gate's second pass names that promise, and the partner forgets any other. A promise also lasts through an election between the two.
+A revocation now has a nonce, since a confirmation from before the restart would otherwise free the copy from a promise that its holders had taken again.
+
+**Cost.** The peer protocol changes. When the third copy returns during an election, it is heard one round trip to a holder later.
+
+**Tests.** `PairingTest`; `INHERITS` in `spec/promise.pml`; `PROMISES_ARE_KEPT` in the Raft simulator.
+
+## Three servers, one crash: no fix is possible
+
+Copies a and b run, and c is silent. b crashes and starts. Either b's disk is intact, or b and c had confirmed an item while a was cut off, and b's disk is from before that. A promise to a alone would tell the two apart, but
+then b could never go on with c after a's death. So one of "two copies serve", "an old disk loses nothing" and "a crash needs no third" must go. `WITNESSED` and `HOLDER_FREES` in `spec/promise.pml` show both halves.
+
+## Both of the pair crash: open
+
+Each held the other's promise in memory. The witness still has both, but its word is not enough: either copy may have been freed by its partner alone, or have started since without the witness hearing of it
+(`BOTH_VOUCH` in the model). `status` names the server that the shard waits for.
+
+Three ways were worked through, and none was built:
+
+| Way | Why not |
+|---|---|
+| Only the witness can free a copy | A dead witness would then block the third copy's return, and every replacement. |
+| The partner's term or log marks a release | A start that the partner answers after its own restart leaves no mark, unless every start begins a term. |
+| The partner saves the promises that it holds | This can be safe, since only one disk of three may be old. It needs a stored format, and a rule for when a restored disk's saved promises stop counting, which the model cannot yet express: it has no disk for the partner. |

@@ -1,0 +1,14 @@
+package dev.tidelock.replication;
+
+import java.util.List;
+
+/** Chooses who vouches for this server's copy of a group if it restarts while the third copy is away. */
+@FunctionalInterface
+public interface Witnesses {
+    /**
+     * Other servers, first those most likely to be in reach when this one is. The copy deals with the third again only
+     * when the partner or the witness lets it, so no failure that spares this server and the third may take both of
+     * those. It must not block.
+     */
+    List<String> beside(String partner, String third);
+}
