@@ -104,6 +104,17 @@ class BootTest {
     }
 
     @Test
+    void twoCopiesOfTheCatalogThatReturnAtNewAddressesFindEachOther() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            cluster.crash("b1", "c1");
+            List.of("b1", "c1").forEach(cluster::changeAddress);
+            cluster.start("b1", "c1");
+
+            assertThat(cluster.awaitWhole().shards()).hasSize(3);
+        }
+    }
+
+    @Test
     void aDataFolderServesOnlyItsOwnServerAndOnlyOnce() {
         try (TestCluster cluster = TestCluster.start(directory, "a1")) {
             MemberConfig intruder = cluster.config("a2", cluster.folder("a1"));

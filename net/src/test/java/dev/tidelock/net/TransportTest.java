@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransportTest {
     @AutoClose
@@ -244,6 +247,48 @@ class TransportTest {
             proxy.cut((from, _) -> from.equals("b"));
             failureOf(ping(a, "b")).isInstanceOf(IOException.class);
             proxy.heal();
+            assertAnswers(a, "b");
+        }
+    }
+
+    @ParameterizedTest(name = "TLS: {0}")
+    @ValueSource(booleans = {false, true})
+    void aBrokenLinkIsBypassedThroughAThirdServerUntilItHeals(boolean secure) throws Exception {
+        X509Bundle authority = authority();
+        TransportOptions.Tls tls = secure ? files(authority, authority, true) : null;
+        try (var proxy = new TestProxy(Duration.ZERO)) {
+            proxy.cut((from, to) -> !from.equals("c") && !to.equals("c"));
+            Transport a = start("a", tls, proxy);
+            Transport b = start("b", tls, proxy);
+            Transport c = start("c", tls, proxy);
+            assertAnswers(a, "c");
+            assertAnswers(b, "c");
+            assertAnswers(a, "b");
+
+            // More than the sockets hold, so the third server has to wait for room.
+            byte[] large = new byte[16 << 20];
+            new Random(1).nextBytes(large);
+            var arrived = new CompletableFuture<byte[]>();
+            a.onMessage(ECHO, (from, message) -> {
+                if (message.length == large.length) {
+                    arrived.complete(message);
+                } else {
+                    a.send(from, ECHOED, message);
+                }
+            });
+            eventually(() -> {
+                b.send("a", ECHO, large);
+                assertThat(ping(b, "a")).succeedsWithin(PATIENCE);
+                assertThat(arrived).isCompleted();
+            });
+            assertThat(Arrays.equals(arrived.join(), large)).isTrue();
+
+            List<String> reasons = new CopyOnWriteArrayList<>();
+            a.onPeerLost(peer -> reasons.add(a.whyLost(peer)));
+            b.onPeerLost(peer -> reasons.add(b.whyLost(peer)));
+            proxy.heal();
+            eventually(() -> assertThat(reasons).isNotEmpty());
+            c.close();
             assertAnswers(a, "b");
         }
     }

@@ -147,10 +147,11 @@ class GroupTest extends ClusterTest {
         Server leader = cluster.leader();
         long term = leader.ledger().leadingTerm();
         String follower = cluster.others(leader.id()).getFirst();
-        cluster.proxy.cut((from, to) -> from.equals(leader.id()) && to.equals(follower));
+        cluster.mute(leader.id(), follower);
+        cluster.commit(1);
         eventually(() -> assertThat(cluster.status(follower).waitingFor()).startsWith("a leader"));
         eventually(() -> assertThat(leader.group().status().copies()).anyMatch(copy -> !copy.caughtUp()));
-        cluster.proxy.heal();
+        cluster.unmute();
         cluster.assertAllAgree();
         assertThat(leader.ledger().leadingTerm()).isEqualTo(term);
     }

@@ -5,19 +5,20 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.net.Messenger;
 import dev.tidelock.replication.raft.Envelope;
 import dev.tidelock.replication.raft.Message;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
-/** Lets a test drop all of a server's own requests while it goes on answering those of others. */
+/** Lets a test drop a server's own requests while it goes on answering those of others. */
 final class MutedTransport {
     private MutedTransport() {}
 
-    static Messenger of(Messenger messenger, BooleanSupplier muted) {
+    static Messenger of(Messenger messenger, Predicate<String> mutedTo) {
         return Reflection.newProxy(
                 Messenger.class,
-                (_, method, arguments) ->
-                        method.getName().equals("send") && muted.getAsBoolean() && isRequest((ByteString) arguments[2])
-                                ? null
-                                : method.invoke(messenger, arguments));
+                (_, method, arguments) -> method.getName().equals("send")
+                                && mutedTo.test((String) arguments[0])
+                                && isRequest((ByteString) arguments[2])
+                        ? null
+                        : method.invoke(messenger, arguments));
     }
 
     private static boolean isRequest(ByteString bytes) {

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Servers in this process, with real sockets and disks, each running a copy of one group. */
@@ -49,7 +50,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<String, ServerLoop> loops = new HashMap<>();
     private final Map<String, Transport> witnesses = new ConcurrentSkipListMap<>();
     private long nextNumber;
-    private volatile String muted = "";
+    private volatile BiPredicate<String, String> muted = (_, _) -> false;
 
     record Server(String id, Transport transport, Replication replication, Group group, Ledger ledger) {
         CompletableFuture<Boolean> append(long term, byte[] record) {
@@ -103,7 +104,7 @@ final class TestCluster implements AutoCloseable {
         String id = transport.serverId();
         return new Replicas(
                 Surroundings.real(
-                        MutedTransport.of(transport, () -> id.equals(muted)),
+                        MutedTransport.of(transport, to -> muted.test(id, to)),
                         disks.getOrDefault(id, Disk.LOCAL),
                         (_, _) -> List.copyOf(witnesses.keySet())),
                 root.resolve(id),
@@ -127,11 +128,16 @@ final class TestCluster implements AutoCloseable {
 
     /** The server answers others, but its own requests fail, so it never passes its gate or leads. */
     void mute(String id) {
-        muted = id;
+        muted = (from, _) -> from.equals(id);
+    }
+
+    /** Only its requests to one other fail. A link that is cut would be bypassed through the third server. */
+    void mute(String id, String towards) {
+        muted = (from, to) -> from.equals(id) && to.equals(towards);
     }
 
     void unmute() {
-        muted = "";
+        muted = (_, _) -> false;
     }
 
     void stop(String id) {

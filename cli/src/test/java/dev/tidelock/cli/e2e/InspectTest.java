@@ -29,7 +29,7 @@ class InspectTest {
             assertThat(cli.ok("inspect", "queue", "--json").out()).contains(VALUES);
             assertThat(cli.ok("take", "queue/out", "--count=3", "--json").out()).contains(VALUES);
 
-            // Both leaders keep a majority through s3, and the items stay in the buffer's writing half.
+            // Both leaders keep a majority through s3. The count is the same whichever half has the items.
             cluster.partition("s1", "s2", false);
             cli.pipe("7\n".repeat(5), "put", "queue/in").exits(0);
             await().atMost(Cli.PATIENCE).untilAsserted(() -> {

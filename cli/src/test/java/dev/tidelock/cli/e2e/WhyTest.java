@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class WhyTest {
     @Test
-    void whyNamesMissingRequestsFullBuffersAndSilentServersAcrossMachines() throws IOException, InterruptedException {
+    void whyNamesMissingRequestsAndFullBuffersAcrossMachines() throws IOException, InterruptedException {
         try (TestCluster cluster = TestCluster.startWithFaults(3)) {
             Path rules = cluster.directory().resolve("rules.yaml");
             Files.writeString(rules, "[{nodes: customs, site: a}, {nodes: berth, site: b}, {nodes: carrier, site: c}]");
@@ -23,16 +23,10 @@ class WhyTest {
             awaitCauses(cluster, "queue/out", "buffer-empty s2", "no-put s1");
             cluster.cli().pipe("7\n".repeat(1000), "put", "queue/in").exits(0);
             awaitCauses(cluster, "queue/in", "buffer-full s1", "no-take s2");
-
-            // Both leaders keep a majority through s3, which still reaches both.
-            cluster.partition("s1", "s2", false);
-            awaitCauses(cluster, "queue/in", "buffer-full s1", "unreachable s2", "no-take s2");
-            cluster.heal();
-            awaitCauses(cluster, "queue/in", "buffer-full s1", "no-take s2");
         }
     }
 
-    private static void awaitCauses(TestCluster cluster, String port, String... kindsAndServers) {
+    static void awaitCauses(TestCluster cluster, String port, String... kindsAndServers) {
         await().atMost(Cli.PATIENCE).untilAsserted(() -> {
             List<String> causes = cluster.post("s3", "why", "{\"port\": \"" + port + "\"}")
                     .body()

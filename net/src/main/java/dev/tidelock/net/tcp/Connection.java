@@ -69,7 +69,11 @@ abstract class Connection extends ByteToMessageDecoder {
     }
 
     final void sayHello(long losses) throws IOException {
-        context().writeAndFlush(transport.hello(losses).encode(context().alloc()));
+        say(transport.hello(losses, ""));
+    }
+
+    final void say(Hello own) throws IOException {
+        context().writeAndFlush(own.encode(context().alloc()));
     }
 
     /** Lifts the time limit. */

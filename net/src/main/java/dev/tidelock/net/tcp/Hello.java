@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param run differs each time that the sender starts
  * @param losses how many of this run's connections to the receiver have ended or failed
+ * @param target the server that the sender is dialling through a {@link Relay}; otherwise empty
  */
-record Hello(String clusterId, String serverId, String address, long run, long losses) {
+record Hello(String clusterId, String serverId, String address, long run, long losses, String target) {
     /** In place of the losses, on a connection that will carry no messages. */
     static final long ONLY_ASKING = -1;
 
     private static final int MAGIC = 0x544c4b50;
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final int PREFIX_BYTES = 8;
 
     ByteBuf encode(ByteBufAllocator allocator) throws IOException {
@@ -29,6 +30,7 @@ record Hello(String clusterId, String serverId, String address, long run, long l
             output.writeUTF(address);
             output.writeLong(run);
             output.writeLong(losses);
+            output.writeUTF(target);
         }
         return buffer.setShort(PREFIX_BYTES - Short.BYTES, buffer.readableBytes() - PREFIX_BYTES);
     }
@@ -51,7 +53,13 @@ record Hello(String clusterId, String serverId, String address, long run, long l
             return null;
         }
         try (var input = new ByteBufInputStream(buffer.skipBytes(PREFIX_BYTES).readSlice(length))) {
-            return new Hello(input.readUTF(), input.readUTF(), input.readUTF(), input.readLong(), input.readLong());
+            return new Hello(
+                    input.readUTF(),
+                    input.readUTF(),
+                    input.readUTF(),
+                    input.readLong(),
+                    input.readLong(),
+                    input.readUTF());
         }
     }
 

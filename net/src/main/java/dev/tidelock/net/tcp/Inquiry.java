@@ -5,15 +5,18 @@ import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A connection that only learns which server is at an address. */
 final class Inquiry extends Connection {
     final CompletableFuture<String> serverId = new CompletableFuture<>();
     private final String address;
+    private final Consumer<String> onAnswer;
 
-    Inquiry(NettyTransport transport, String address, Duration timeout) {
+    Inquiry(NettyTransport transport, String address, Duration timeout, Consumer<String> onAnswer) {
         super(transport, timeout.toMillis());
         this.address = address;
+        this.onAnswer = onAnswer;
     }
 
     @Override
@@ -24,7 +27,7 @@ final class Inquiry extends Connection {
     @Override
     void greeted(Hello hello) throws IOException {
         hello.requireCluster(transport.clusterId());
-        transport.setAddress(hello.serverId(), address);
+        onAnswer.accept(hello.serverId());
         serverId.complete(hello.serverId());
         close("it has been identified");
     }

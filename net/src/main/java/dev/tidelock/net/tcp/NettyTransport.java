@@ -42,6 +42,7 @@ public final class NettyTransport implements Transport {
     private final String address;
     private final ServerLoop loop;
     final ChannelGroup channels;
+    final Scouts scouts;
     private final Dialler dialler;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<Integer, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
@@ -60,6 +61,8 @@ public final class NettyTransport implements Transport {
         clusterId = options.clusterId();
         MutualTls tls = options.tls() == null ? null : MutualTls.load(options.tls());
         dialler = new Dialler(options, tls);
+        scouts = new Scouts(serverId, peers);
+        messageHandlers.put(Scouts.CHANNEL, scouts::hear);
         this.loop = loop;
         clock = loop.wakingClock();
         stopTicking = clock.onTick(this::tick);
@@ -123,14 +126,14 @@ public final class NettyTransport implements Transport {
 
     @Override
     public CompletableFuture<String> identify(String address, Duration timeout) {
-        var inquiry = new Inquiry(this, address, timeout);
+        var inquiry = new Inquiry(this, address, timeout, id -> setAddress(id, address));
         dial(address, inquiry);
         return inquiry.serverId;
     }
 
     @Override
     public void send(String serverId, int channel, ByteString message) {
-        Objects.checkIndex(channel, Frame.CHANNELS);
+        Objects.checkIndex(channel, Scouts.CHANNEL);
         checkArgument(
                 message.size() <= MAX_MESSAGE_BYTES,
                 "a message of %s bytes is over the limit of %s",
@@ -180,8 +183,15 @@ public final class NettyTransport implements Transport {
         return closed;
     }
 
-    Hello hello(long losses) {
-        return new Hello(clusterId, serverId, address, run, losses);
+    Hello hello(long losses, String target) {
+        return new Hello(clusterId, serverId, address, run, losses, target);
+    }
+
+    /** See {@link Peer#steadyAddress}. */
+    @Nullable
+    String steadyAddress(String id) {
+        Peer peer = peers.get(id);
+        return peer == null ? null : peer.steadyAddress();
     }
 
     Peer peer(String id) {

@@ -2,6 +2,7 @@ package dev.tidelock.net.tcp;
 
 import dev.tidelock.net.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * on which it gets a hello, and at once sends on it. The other adopts the connection on which those bytes come. So no
  * message is ever on a connection that loses a race. Each hello counts its sender's losses, which tells a connection
  * that replaces the present one from one that crossed it or is older.
+ *
+ * <p>When a dial fails, {@link Scouts} look for a server that reaches both sides. The connection then goes through that
+ * one, until the peer answers at its own address again.
  */
 final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
@@ -24,6 +28,12 @@ final class Peer {
 
     /** A server that has lost power and come back at another address leaves its old connection open but silent. */
     private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Longer than a dial, so that a link which heals together with its neighbours is not taken for broken. */
+    private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long SEEK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final Duration TRY_DIRECT_EVERY = Duration.ofMillis(PeerConnection.DIAL_TIMEOUT_MILLIS);
 
     final String id;
     final Vitals vitals;
@@ -45,6 +55,13 @@ final class Peer {
 
     private long losses;
     private long nextDialNanos;
+    private long adoptedNanos;
+    private long nextSeekNanos;
+    private long nextDirectTryNanos;
+
+    /** Whether more than scouts has been sent since the last search. Or searches would set off each other for ever. */
+    private boolean wanted;
+
     private boolean choiceUntold;
     private boolean reportedLost;
     private @Nullable String reportedNamesake;
@@ -96,6 +113,7 @@ final class Peer {
                 lose("it does not keep up");
             }
             outbox.add(frame);
+            wanted |= frame.channel() != Scouts.CHANNEL;
         }
         if (adopted != null) {
             write(adopted);
@@ -117,18 +135,70 @@ final class Peer {
         choiceUntold = false;
     }
 
+    private @Nullable String address() {
+        return bookAddress != null || known == null ? bookAddress : known.address();
+    }
+
     private void dial() {
-        String address = bookAddress != null || known == null ? bookAddress : known.address();
+        String address = address();
         if (address == null) {
             lose("its address is not known");
+            seekRelay();
         } else {
             dialling = PeerConnection.to(this, transport);
             transport.dial(address, dialling);
         }
     }
 
+    /** Where it listens, if the connection to it is direct and has lasted. */
+    @Nullable
+    String steadyAddress() {
+        return adopted != null
+                        && known != null
+                        && !adopted.isRelayed()
+                        && transport.loop().nowNanos() - adoptedNanos > STEADY_NANOS
+                ? known.address()
+                : null;
+    }
+
+    private void seekRelay() {
+        long now = transport.loop().nowNanos();
+        if (wanted && now >= nextSeekNanos) {
+            wanted = false;
+            nextSeekNanos = now + SEEK_EVERY_NANOS;
+            transport.scouts.seek(id);
+        }
+    }
+
+    void dialThrough(String relayId, String relayAddress) {
+        if (adopted == null && (dialling == null || !dialling.isRelayed())) {
+            if (dialling != null) {
+                lose(whyLost);
+            }
+            LOG.warn("Going through server {} to reach server {}, which cannot be dialled: {}", relayId, id, whyLost);
+            dialling = PeerConnection.relayedTo(this, transport);
+            transport.dial(relayAddress, dialling);
+        }
+    }
+
+    private void tryDirect(PeerConnection relayed) {
+        long now = transport.loop().nowNanos();
+        String address = address();
+        if (address != null && now >= nextDirectTryNanos) {
+            nextDirectTryNanos = now + TRY_DIRECT_EVERY.toNanos();
+            transport.dial(address, new Inquiry(transport, address, TRY_DIRECT_EVERY, found -> {
+                if (found.equals(id) && relayed.equals(adopted)) {
+                    lose("it can be dialled directly again");
+                }
+            }));
+        }
+    }
+
     void tick() {
         vitals.tick();
+        if (adopted != null && adopted.isRelayed()) {
+            tryDirect(adopted);
+        }
         if (vitals.hasFallenSilent()) {
             lose("the connection fell silent");
         } else if (vitals.isReceiptDue() || outbox.waitingBytes() > 0) {
@@ -189,6 +259,7 @@ final class Peer {
         }
         dialling = null;
         adopted = connection;
+        adoptedNanos = transport.loop().nowNanos();
         known = hello;
         connection.establish();
         vitals.heard(false);
@@ -200,8 +271,11 @@ final class Peer {
     }
 
     void ended(PeerConnection connection, String reason) {
-        if (connection.equals(adopted) || connection.equals(dialling)) {
+        if (connection.equals(adopted)) {
             lose(reason);
+        } else if (connection.equals(dialling)) {
+            lose(reason);
+            seekRelay();
         }
     }
 

@@ -8,13 +8,14 @@ import org.jspecify.annotations.Nullable;
 /** A connection that carries messages both ways, once its {@link Peer} has adopted it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class PeerConnection extends Connection {
-    private static final long DIAL_TIMEOUT_MILLIS = 1500;
+    static final long DIAL_TIMEOUT_MILLIS = 1500;
     private static final long ACCEPT_TIMEOUT_MILLIS = 10_000;
     private static final int WRITE_BYTES = 256 << 10;
 
     private final FrameReader reader = new FrameReader();
     private final boolean dialled;
     private @Nullable Peer peer;
+    private boolean relayed;
 
     private PeerConnection(NettyTransport transport, long timeoutMillis, @Nullable Peer peer) {
         super(transport, timeoutMillis);
@@ -26,6 +27,17 @@ final class PeerConnection extends Connection {
         return new PeerConnection(transport, DIAL_TIMEOUT_MILLIS, peer);
     }
 
+    /** For dialling a {@link Relay}, which has to dial in its turn. */
+    static PeerConnection relayedTo(Peer peer, NettyTransport transport) {
+        var connection = new PeerConnection(transport, 2 * DIAL_TIMEOUT_MILLIS, peer);
+        connection.relayed = true;
+        return connection;
+    }
+
+    boolean isRelayed() {
+        return relayed;
+    }
+
     static PeerConnection accepted(NettyTransport transport) {
         return new PeerConnection(transport, ACCEPT_TIMEOUT_MILLIS, null);
     }
@@ -33,7 +45,7 @@ final class PeerConnection extends Connection {
     @Override
     public void channelActive(ChannelHandlerContext context) throws IOException {
         if (dialled && peer != null) {
-            sayHello(peer.losses());
+            say(transport.hello(peer.losses(), relayed ? peer.id : ""));
         }
     }
 
@@ -45,7 +57,10 @@ final class PeerConnection extends Connection {
         } else if (hello.losses() == Hello.ONLY_ASKING || !hello.suits(transport.clusterId())) {
             // Answered even if the clusters differ, so that the dialler can say so and hang up.
             sayHello(Hello.ONLY_ASKING);
+        } else if (!hello.target().isEmpty() && !hello.target().equals(transport.serverId())) {
+            Relay.open(this, hello);
         } else {
+            relayed = !hello.target().isEmpty();
             peer = transport.peer(hello.serverId());
             peer.greeted(this, hello);
             sayHello(peer.losses());
