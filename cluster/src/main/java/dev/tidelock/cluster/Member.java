@@ -2,6 +2,7 @@ package dev.tidelock.cluster;
 
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.net.ServerLoop;
+import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ public interface Member extends Venue, AutoCloseable {
      * @throws IOException if the address or the data folder is in use, or the folder belongs to another server
      */
     static Member start(MemberConfig config, ServerLoop loop) throws IOException {
-        return RunningMember.start(config, loop);
+        return RunningMember.start(config, loop, Disk.LOCAL);
     }
 
     /** Answers other servers' requests under {@code name}, and returns the means to ask them the same. */

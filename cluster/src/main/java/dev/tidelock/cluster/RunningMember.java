@@ -26,6 +26,7 @@ import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
 import dev.tidelock.replication.Replication;
+import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -48,20 +49,20 @@ final class RunningMember implements Member {
     private final AdminDesk admin;
     private final Meter meter;
 
-    static RunningMember start(MemberConfig config, ServerLoop loop) throws IOException {
+    static RunningMember start(MemberConfig config, ServerLoop loop, Disk disk) throws IOException {
         Closer pieces = Closer.create();
         try {
-            return new RunningMember(config, loop, pieces);
+            return new RunningMember(config, loop, disk, pieces);
         } catch (IOException | RuntimeException e) {
             pieces.close();
             throw e;
         }
     }
 
-    private RunningMember(MemberConfig config, ServerLoop loop, Closer pieces) throws IOException {
+    private RunningMember(MemberConfig config, ServerLoop loop, Disk disk, Closer pieces) throws IOException {
         this.pieces = pieces;
         self = config.self();
-        DataFolder folder = new DataFolder(config.dataDirectory(), self.id());
+        DataFolder folder = new DataFolder(disk, config.dataDirectory(), self.id());
         pieces.register(folder::close);
         CatalogView view = new CatalogView(folder.load());
         transport = Transport.start(
@@ -70,7 +71,11 @@ final class RunningMember implements Member {
                         view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
         pieces.register(transport::close);
         Replication replication = Replication.start(
-                transport, folder.groups(), config.timing().replication(), new NearestWitnesses(self, view::get));
+                transport,
+                folder.disk(),
+                folder.groups(),
+                config.timing().replication(),
+                new NearestWitnesses(self, view::get));
         pieces.register(replication::close);
         calls = new Calls(transport);
         pieces.register(calls::close);
@@ -79,7 +84,7 @@ final class RunningMember implements Member {
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
         Controller controller = new Controller(config, view, calls, leaderCalls);
         Tally tally = new Tally();
-        copies = new Copies(transport, replication, view, leaders, tally, controller);
+        copies = new Copies(transport, replication, folder, view, leaders, tally, controller);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.ReplicationOptions;
+import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.treo.Treo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +42,9 @@ import java.util.stream.Stream;
 final class TestCluster implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration NEVER = Duration.ofHours(1);
+
+    /** For servers that are not to use the real one. */
+    final Map<String, Disk> disks = new ConcurrentHashMap<>();
 
     private final Path directory;
     private final MemberConfig.Timing timing;
@@ -77,7 +81,9 @@ final class TestCluster implements AutoCloseable {
                 running.put(
                         id,
                         RunningMember.start(
-                                config(id, folder(id)), loops.computeIfAbsent(id, _ -> ServerLoop.start())));
+                                config(id, folder(id)),
+                                loops.computeIfAbsent(id, _ -> ServerLoop.start()),
+                                disks.getOrDefault(id, Disk.LOCAL)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

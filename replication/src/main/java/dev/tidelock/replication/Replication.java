@@ -13,9 +13,10 @@ import java.util.function.BooleanSupplier;
 /** One server's copies of Raft groups. The methods here block on the disk, but never on another server. */
 public interface Replication extends AutoCloseable {
     /** Keeps each group in a folder under {@code directory}. The caller closes the transport, after this. */
-    static Replication start(Transport transport, Path directory, ReplicationOptions options, Witnesses witnesses)
+    static Replication start(
+            Transport transport, Disk disk, Path directory, ReplicationOptions options, Witnesses witnesses)
             throws IOException {
-        return new Replicas(Surroundings.real(transport, Disk.LOCAL, witnesses), directory, options);
+        return new Replicas(Surroundings.real(transport, disk, witnesses), directory, options);
     }
 
     /**

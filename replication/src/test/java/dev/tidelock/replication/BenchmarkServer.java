@@ -7,6 +7,7 @@ import dev.tidelock.net.Await;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
+import dev.tidelock.replication.storage.Disk;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,8 +41,8 @@ final class BenchmarkServer implements StateMachine {
                         null,
                         null,
                         proxyPort == 0 ? null : new InetSocketAddress(loopback, proxyPort)));
-        Replication replication =
-                Replication.start(transport, Path.of(arguments[1]), ReplicationOptions.DEFAULT, (_, _) -> List.of());
+        Replication replication = Replication.start(
+                transport, Disk.LOCAL, Path.of(arguments[1]), ReplicationOptions.DEFAULT, (_, _) -> List.of());
         var server = new BenchmarkServer();
         Group group = replication.startGroup("loaded", List.of("a", "b", "c"), server);
         for (int i = 1; i < Integer.parseInt(arguments[2]); i++) {

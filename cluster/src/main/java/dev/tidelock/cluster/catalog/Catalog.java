@@ -3,7 +3,6 @@ package dev.tidelock.cluster.catalog;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,20 +133,6 @@ public record Catalog(
     public List<Enrolment> members() {
         return servers.stream()
                 .filter(enrolment -> enrolment.state() != Enrolment.State.REMOVED)
-                .toList();
-    }
-
-    /** The active servers on other machines, first those at this one's site. Each server gets them in an order of its own. */
-    public List<String> nearest(Server self) {
-        return members().stream()
-                .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
-                .map(Enrolment::server)
-                .filter(server -> !server.machine().equals(self.machine()))
-                .sorted(Comparator.<Server, Boolean>comparing(
-                                server -> !server.site().equals(self.site()))
-                        .thenComparingInt(server -> Integer.reverse(
-                                server.id().hashCode() - self.id().hashCode())))
-                .map(Server::id)
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.WatchedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -25,13 +26,19 @@ public final class DataFolder implements AutoCloseable {
 
     private record Stored(String server, Catalog catalog) {}
 
+    private final WatchedDisk disk;
     private final Path directory;
     private final String server;
     private final FileChannel lock;
 
     public DataFolder(Path directory, String server) throws IOException {
-        if (Disk.LOCAL.kind(directory) == Disk.Kind.NOTHING) {
-            Disk.LOCAL.ensureDirectory(directory);
+        this(Disk.LOCAL, directory, server);
+    }
+
+    public DataFolder(Disk unwatched, Path directory, String server) throws IOException {
+        disk = new WatchedDisk(unwatched);
+        if (disk.kind(directory) == Disk.Kind.NOTHING) {
+            disk.ensureDirectory(directory);
         }
         this.directory = directory;
         this.server = server;
@@ -50,12 +57,17 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** For all that is read or written in the folder, so that a call that hangs is noticed. */
+    public WatchedDisk disk() {
+        return disk;
+    }
+
     public Path groups() {
         return directory.resolve("groups");
     }
 
     public long freeBytes() throws IOException {
-        return Disk.LOCAL.freeBytes(directory);
+        return disk.freeBytes(directory);
     }
 
     /** The size of the copies' files. */
@@ -68,11 +80,11 @@ public final class DataFolder implements AutoCloseable {
     /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */
     public Catalog load() throws IOException {
         Path file = directory.resolve(VIEW);
-        if (Disk.LOCAL.kind(file) == Disk.Kind.NOTHING) {
+        if (disk.kind(file) == Disk.Kind.NOTHING) {
             return Catalog.EMPTY;
         }
         // The last save may have got no further than its rename.
-        Disk.LOCAL.syncDirectory(directory);
+        disk.syncDirectory(directory);
         Stored stored;
         try {
             stored = Codec.unpack(ByteString.copyFrom(Files.readAllBytes(file)), Stored.class);
@@ -91,7 +103,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public void save(Catalog catalog) throws IOException {
-        Disk.LOCAL.replace(
+        disk.replace(
                 directory.resolve(VIEW), Codec.pack(new Stored(server, catalog)).toByteArray());
     }
 

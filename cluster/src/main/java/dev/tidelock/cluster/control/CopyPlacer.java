@@ -89,6 +89,7 @@ final class CopyPlacer {
             next = Optional.of(filled(shard, copies))
                     .filter(grown -> grown.size() > copies.size())
                     .or(() -> homeward(shard))
+                    .or(() -> siteward(shard))
                     .or(() -> betterSpread(shard));
         }
         return next.map(servers -> ordered(shard, servers));
@@ -124,6 +125,21 @@ final class CopyPlacer {
                 .mapToObj(fromEnd -> replaced(copies, copies.size() - 1 - fromEnd, home))
                 .filter(next -> spread(next) >= spread(copies))
                 .max(Comparator.comparingLong(this::spread));
+    }
+
+    /** Takes the shard's lead, or with {@code durability: site} any copy, from a server that is not at its site. */
+    private Optional<List<String>> siteward(Shard shard) {
+        List<String> copies = shard.copies();
+        Predicate<String> atSite = id -> server(id).site().equals(shard.site());
+        if (shard.siteDurable()) {
+            return copies.stream().filter(atSite.negate()).findFirst().flatMap(stray -> without(shard, stray));
+        }
+        if (shard.id() == Shard.CATALOG || shard.home() != null || atSite.test(copies.getFirst())) {
+            return Optional.empty();
+        }
+        return copies.stream().anyMatch(atSite)
+                ? Optional.of(copies)
+                : without(shard, copies.getFirst()).filter(next -> next.stream().anyMatch(atSite));
     }
 
     private Optional<List<String>> betterSpread(Shard shard) {

@@ -30,6 +30,17 @@ final class RepairPlan {
                 .iterator();
     }
 
+    /** A shard stays with its site, where connectors were placed, so a server that moves to another leaves it. */
+    static void evict(Edit edit) {
+        Catalog catalog = edit.base();
+        for (Shard shard : catalog.dataShards()) {
+            String home = shard.home();
+            if (home != null && !catalog.requireServer(home).server().site().equals(shard.site())) {
+                edit.put(shard.withHome(null));
+            }
+        }
+    }
+
     /** Gives each server that needs one a shard: one that a removed server left at its site, or else a new one. */
     static void house(Edit edit, Attendance attendance) {
         Catalog catalog = edit.base();

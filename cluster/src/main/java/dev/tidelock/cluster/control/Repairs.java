@@ -58,6 +58,7 @@ final class Repairs {
         if (!gathered(writer.committed())) {
             return;
         }
+        writer.update(RepairPlan::evict);
         writer.update(edit -> RepairPlan.house(edit, roster));
         writer.committed().dataShards().stream().filter(this::cannotForm).forEach(this::formWithoutTheAbsent);
         writer.update(edit -> RepairPlan.move(edit, roster));
@@ -93,13 +94,14 @@ final class Repairs {
         }
     }
 
-    /** A group first forms with all its copies, so one that stays away from the start would block it for good. */
+    /** A group first forms with all its copies, so one that is away or has no disk from the start would block it for good. */
     private boolean cannotForm(Shard shard) {
         Catalog catalog = writer.committed();
         return !roster.wasLed(shard)
-                && roster.hasMajority(shard)
+                && 2 * shard.copies().stream().filter(roster::usable).count()
+                        > shard.copies().size()
                 && shard.copies().stream()
-                        .anyMatch(server -> !roster.present(server)
+                        .anyMatch(server -> !roster.usable(server)
                                 && roster.uselessFor(server, config.timing().replaceAfter()))
                 && catalog.deployments().stream()
                         .flatMap(deployment -> Stream.of(deployment.layout(), deployment.other()))
@@ -109,7 +111,7 @@ final class Repairs {
 
     /** What {@code recover} does, but with no risk, since nothing is deployed on the shard. */
     private void formWithoutTheAbsent(Shard shard) {
-        List<String> survivors = shard.copies().stream().filter(roster::present).toList();
+        List<String> survivors = shard.copies().stream().filter(roster::usable).toList();
         LOG.info("Starting {} on {} alone", Shard.label(shard.id()), survivors);
         var force = new Regrouping.Force(shard.id(), survivors);
         calls.all(survivors, server -> calls.call(server, Regrouping.FORCE, force, MOVE_PATIENCE));

@@ -199,7 +199,13 @@ final class Roster implements Attendance {
 
     /** A group first forms with all its copies, and from then on needs only a majority. */
     boolean canRun(Shard shard) {
-        return wasLed(shard) ? hasMajority(shard) : shard.copies().stream().allMatch(this::present);
+        return wasLed(shard) ? hasMajority(shard) : shard.copies().stream().allMatch(this::usable);
+    }
+
+    /** Whether the server is present, and has not said that it cannot keep copies. */
+    boolean usable(String server) {
+        Heard last = heard.get(server);
+        return present(server) && (last == null || last.fitAtNanos() == last.atNanos());
     }
 
     @Override
@@ -207,8 +213,7 @@ final class Roster implements Attendance {
         Heard last = heard.get(server);
         // Files left from an earlier time in the group would name members that may be long gone.
         return last != null
-                && last.fitAtNanos() == last.atNanos()
-                && present(server)
+                && usable(server)
                 && (!last.stored().contains(shard.id()) || shard.holders().contains(server));
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -34,17 +35,19 @@ public final class Copies {
     private final Map<Integer, Copy> running = new ConcurrentHashMap<>();
     private final Map<Integer, Failure> failed = new ConcurrentSkipListMap<>();
     private final Set<Integer> stored = ConcurrentHashMap.newKeySet();
-    private volatile boolean fit = true;
+    private final Fitness fitness;
 
     public Copies(
             Transport transport,
             Replication replication,
+            DataFolder folder,
             CatalogView view,
             Leaders leaders,
             Tally tally,
             Copy.CatalogDuty duty) {
         this.self = transport.serverId();
         this.replication = replication;
+        fitness = new Fitness(folder);
         this.context = new Copy.Context(
                 transport.loop(), view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
@@ -88,7 +91,7 @@ public final class Copies {
 
     /** See {@link Fitness}. */
     public boolean fit() {
-        return fit;
+        return fitness.isFit();
     }
 
     public List<CopyReport> reports() {
@@ -151,14 +154,14 @@ public final class Copies {
     }
 
     /** Closes copies that have stopped, so that they start afresh: a full disk may have room again later. */
-    void closeStopped(Fitness fitness) {
+    void closeStopped() {
         for (Copy copy : all()) {
             GroupStatus status = copy.group().status();
             if (status.role() == GroupStatus.Role.STOPPED) {
                 restart(copy, String.valueOf(status.waitingFor()), RETRY_AFTER);
             }
         }
-        fit = fitness.judge(!failed.isEmpty());
+        fitness.judge(!failed.isEmpty());
     }
 
     void restart(Copy copy, String waitingFor, Duration pause) {

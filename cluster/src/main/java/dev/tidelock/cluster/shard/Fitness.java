@@ -13,7 +13,10 @@ final class Fitness {
     /** A disk with less than this free counts as full, and must gain as much to count no longer. */
     private static final long MARGIN_BYTES = 32 << 20;
 
+    private static final Duration HUNG_AFTER = Duration.ofSeconds(5);
+
     private final DataFolder folder;
+    private volatile boolean working = true;
     private Deadline calm = Deadline.after(Duration.ZERO);
     private long neededBytes;
 
@@ -21,11 +24,16 @@ final class Fitness {
         this.folder = folder;
     }
 
+    /** Any thread. It does not rely on {@link #judge}, whose thread may be waiting for the disk too. */
+    boolean isFit() {
+        return working && folder.disk().longestWait().compareTo(HUNG_AFTER) < 0;
+    }
+
     /**
      * Call regularly. The copies' own files count as room, since deleting copies that have moved away must not make a
      * full disk ask for them back.
      */
-    boolean judge(boolean aCopyHasStopped) {
+    void judge(boolean aCopyHasStopped) {
         if (aCopyHasStopped) {
             calm = Deadline.after(CALM_FOR);
         }
@@ -36,8 +44,9 @@ final class Fitness {
                 neededBytes = folder.usedBytes() + MARGIN_BYTES;
             }
         } catch (IOException unreadable) {
-            return false;
+            working = false;
+            return;
         }
-        return neededBytes == 0 && calm.passed();
+        working = neededBytes == 0 && calm.passed();
     }
 }

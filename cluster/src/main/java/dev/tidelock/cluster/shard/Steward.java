@@ -35,7 +35,6 @@ public final class Steward implements AutoCloseable {
     private final Leaders leaders;
     private final Gauges gauges;
     private final Handovers handovers;
-    private final Fitness fitness;
     private final Semaphore wake = new Semaphore(0);
     private final Thread thread = Thread.ofPlatform().name("steward").daemon().unstarted(this::run);
     private volatile boolean closed;
@@ -70,7 +69,6 @@ public final class Steward implements AutoCloseable {
         this.leaders = leaders;
         this.gauges = gauges;
         handovers = new Handovers(self, copies, warmUps, config.timing().returnAfter());
-        fitness = new Fitness(folder);
         saves = new Saves(self, view.get().version(), System::nanoTime);
     }
 
@@ -160,7 +158,7 @@ public final class Steward implements AutoCloseable {
         }
         if (choresDue) {
             chores = Deadline.after(CHORES_EVERY);
-            copies.closeStopped(fitness);
+            copies.closeStopped();
             List<CopyReport> reports = copies.reports();
             // A copy that lost its disk may know nobody else from whom to learn the catalog.
             reports.forEach(report -> report.lagging().forEach(server -> leaders.announce(report.shard(), server)));

@@ -209,6 +209,42 @@ class RepairPlanTest {
         }
     }
 
+    @Test
+    void aServerThatChangesItsSiteGetsAShardThereAndLeavesItsOwnToTheOldSite() {
+        enrol(6, 6, 3);
+        int left = catalog.dataShards().stream()
+                .filter(shard -> "s0".equals(shard.home()))
+                .findFirst()
+                .orElseThrow()
+                .id();
+
+        moveToNewSite("s0");
+
+        assertThat(catalog.dataShards())
+                .filteredOn(shard -> "s0".equals(shard.home()))
+                .extracting(Shard::site)
+                .containsExactly("new");
+        assertThat(catalog.copies(left)).startsWith("s3");
+    }
+
+    @Test
+    void aShardWithAllItsCopiesAtOneSiteLeavesAServerThatChangesItsSite() {
+        enrol(4, 4, 1);
+        edit(edit -> edit.put(Shard.of(9, "site0", true, "s0", List.of("s0", "s1", "s2"))));
+
+        moveToNewSite("s1");
+
+        assertThat(catalog.copies(9)).containsExactlyInAnyOrder("s0", "s2", "s3");
+    }
+
+    private void moveToNewSite(String id) {
+        Server moved = new Server(id, "new", catalog.requireServer(id).server().machine(), "", "", "", 0);
+        edit(edit -> edit.put(new Enrolment(moved, Enrolment.State.ACTIVE, "0.2.0")));
+        edit(RepairPlan::evict);
+        edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));
+        settle();
+    }
+
     private void enrol(int servers, int machines, int sites) {
         enrol(servers, machines, sites, 0);
     }

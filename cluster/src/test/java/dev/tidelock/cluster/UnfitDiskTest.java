@@ -1,0 +1,78 @@
+package dev.tidelock.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.replication.storage.Disk;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnfitDiskTest {
+    private static final Duration REPLACE_AFTER = Duration.ofSeconds(4);
+
+    @TempDir
+    Path directory;
+
+    /** The real disk, or one of its files, with something to do before each write. */
+    private static <T> T intercepted(Class<T> type, T real, Callable<?> beforeWrite) {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
+            if (method.getName().equals("write")) {
+                beforeWrite.call();
+            }
+            try {
+                Object result = method.invoke(real, arguments);
+                return result instanceof Disk.File file ? intercepted(Disk.File.class, file, beforeWrite) : result;
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+    }
+
+    private static void awaitRunningWithout(TestCluster cluster, String server) {
+        Status.Reply status = cluster.awaitStatus(found -> found.shards().size() == 4
+                && found.shards().stream()
+                        .allMatch(shard -> shard.leader() != null
+                                && shard.copies().size() == 3
+                                && !shard.copies().contains(server)));
+        assertThat(status.servers())
+                .anyMatch(each -> each.id().equals(server) && each.state().equals("away"));
+    }
+
+    @Test
+    void aDiskThatHangsIsReplaced() {
+        var hanging = new AtomicBoolean();
+        var mended = new CompletableFuture<Boolean>();
+        try (TestCluster cluster = new TestCluster(directory, REPLACE_AFTER, "a1", "b1", "c1", "c2")) {
+            cluster.disks.put("c2", intercepted(Disk.class, Disk.LOCAL, () -> hanging.get() && mended.get()));
+            cluster.start("a1", "b1", "c1", "c2");
+            cluster.awaitWhole();
+            try {
+                hanging.set(true);
+                // Every server saves the catalog that has it.
+                cluster.deploy("queue", "main(in, out) { fifo<8>(in, out) }", TestCluster.at("*", "a"));
+                awaitRunningWithout(cluster, "c2");
+            } finally {
+                mended.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void aShardFormsWithoutAServerThatJoinsWithAFullDisk() {
+        try (TestCluster cluster = TestCluster.start(directory, REPLACE_AFTER, "a1", "b1", "c1")) {
+            cluster.disks.put("c2", intercepted(Disk.class, Disk.LOCAL, () -> {
+                throw new IOException("No space left on device");
+            }));
+            cluster.start("c2");
+            awaitRunningWithout(cluster, "c2");
+        }
+    }
+}
