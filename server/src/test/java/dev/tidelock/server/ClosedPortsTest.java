@@ -79,6 +79,13 @@ class ClosedPortsTest {
                     .satisfies(run -> assertThat(run.getStepsCount()).isOne());
             assertThat(heard.getError().getCode()).isEqualTo(Error.Code.NO_SUCH_PORT);
         }
+        // A client that went on being let in would never give up.
+        try (var again = new RawStream(cluster.address(), "streamed/out", "tester")) {
+            Response first = again.next();
+
+            assertThat(first.hasOpened()).isFalse();
+            assertThat(first.getError().getCode()).isEqualTo(Error.Code.NO_SUCH_PORT);
+        }
     }
 
     private static Http.Answer put(String port, int seq, String value) {

@@ -25,6 +25,8 @@ public final class Ports {
     /** This server may be the one that is cut off, so in the end a client must try another. */
     private static final long LONGEST_HOLD_MILLIS = 1000;
 
+    final Dismissals dismissals = new Dismissals();
+
     private final Venue member;
     private final Directory directory;
     private final Metrics metrics;

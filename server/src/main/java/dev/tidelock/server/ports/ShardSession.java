@@ -29,6 +29,7 @@ public final class ShardSession {
     private final Consumer<Response> listener;
     private Runnable stopWatchingTerm = () -> {};
     private Runnable stopWatchingSuccessors = () -> {};
+    private boolean stream;
     private boolean ended;
     private boolean closed;
 
@@ -59,6 +60,11 @@ public final class ShardSession {
 
     // A task that the shard does not take needs no handling anywhere here: the term has ended, and onEnd says so.
     void open(OptionalLong arrivedNanos) {
+        stream = arrivedNanos.isEmpty();
+        if (stream && route.isClosed() && ports.dismissals.contains(route, client)) {
+            thread.execute(() -> deliver(lastResponse(ports.missing(client))));
+            return;
+        }
         // An engine's clock is that of the server's loop.
         long offsetNanos = Ticker.systemTicker().nanoTime() - System.nanoTime();
         var opening = new Opening(
@@ -175,9 +181,15 @@ public final class ShardSession {
 
     /** Once the kept outcomes of a closed port have been asked, there is nowhere else to go. */
     private Response sendOn(Route now) {
-        return now.isClosed() && now.equals(route)
-                ? lastResponse(ports.missing(client))
-                : Response.newBuilder().setRedirect(ports.redirect(now.shard())).build();
+        if (!now.isClosed() || !now.equals(route)) {
+            return Response.newBuilder()
+                    .setRedirect(ports.redirect(now.shard()))
+                    .build();
+        }
+        if (stream) {
+            ports.dismissals.add(route, client);
+        }
+        return lastResponse(ports.missing(client));
     }
 
     /** Ends a stream that cannot be served. If the cause may pass, the client is told to try again. */
