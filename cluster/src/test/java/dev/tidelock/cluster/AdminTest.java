@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
+import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Why;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,46 @@ class AdminTest {
                 .filteredOn(end -> end.kind().equals("put"))
                 .extracting(end -> picture.connector().nodes().get(end.node()), Describe.Flow::flowed)
                 .containsExactly(tuple("in", 1L));
+    }
+
+    @Test
+    void traceShowsOrCountsEveryStepThroughMovesAndChanges(@TempDir Path directory) {
+        try (TestCluster own = TestCluster.start(directory, "a1", "b1", "c1")) {
+            own.deploy("roams", "main(in, out) { fifo<100000>(in, out) }");
+            TestClient in = new TestClient(own, "roams", "in");
+            in.put(0);
+            Queue<Trace.Step> steps = new ConcurrentLinkedQueue<>();
+            Runnable stop = own.admin().trace(new Trace("roams"), steps::add);
+            var last = new AtomicInteger();
+            IntSupplier putUntilShown = () -> {
+                int before = last.get();
+                return TestCluster.await(
+                        () -> {
+                            in.put(last.incrementAndGet());
+                            return steps.stream()
+                                    .mapToInt(AdminTest::itemOf)
+                                    .max()
+                                    .orElse(0);
+                        },
+                        item -> item > before);
+            };
+            int shown = putUntilShown.getAsInt();
+            for (String server : List.of("a1", "b1", "c1")) {
+                TestCluster.await(() -> own.admin().move(new Move("roams", server, false)), _ -> true);
+                own.deploy("roams", "main(in, out) { fifo<" + (100_000 + putUntilShown.getAsInt()) + ">(in, out) }");
+                shown = putUntilShown.getAsInt();
+            }
+            // A count comes with the next step that is shown.
+            assertThat(putUntilShown.getAsInt()).isGreaterThan(shown);
+            stop.run();
+            List<Trace.Step> all = List.copyOf(steps);
+            assertThat(all.stream().mapToLong(step -> 1 + step.skipped()).sum())
+                    .isGreaterThanOrEqualTo(itemOf(all.getLast()));
+        }
+    }
+
+    private static int itemOf(Trace.Step step) {
+        return Integer.parseInt(Objects.requireNonNull(step.uses().getFirst().value()));
     }
 
     @Test

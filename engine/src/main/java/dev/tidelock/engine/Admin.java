@@ -7,6 +7,7 @@ import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deploys to a shard and looks inside it. Each change may be repeated, and calls back once it is saved.
@@ -64,8 +65,9 @@ public interface Admin {
     /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
     void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer);
 
-    /** Tells the listener of each saved step that this shard decides for the deployment, until the result is run. */
-    Runnable trace(long deployment, Consumer<TracedStep> listener);
+    /** Where to listen to the steps that this shard decides for the deployment. Null if it has no part here. */
+    @Nullable
+    Tracers tracers(long deployment);
 
     /**
      * Bounds the heap that the items, clients and kept outcomes of all parts take, for this term. Beyond it, every buffer

@@ -43,7 +43,7 @@ final class TraceCommand implements Runnable {
 
     private static void print(Trace.Step step) {
         if (step.skipped() > 0) {
-            Output.note("(" + Output.count(step.skipped(), "step") + " came too fast to show)");
+            Output.note("(" + Output.count(step.skipped(), "step") + " not shown)");
         }
         String uses = step.uses().stream()
                 .map(use ->

@@ -9,7 +9,7 @@ public record Trace(String connector) {
      * A saved step.
      *
      * @param step its id, as clients see it
-     * @param skipped steps of that server before this one that were left out, because they came too fast to send
+     * @param skipped steps before this one that were left out, because they came too fast or before their leader was asked
      */
     public record Step(String step, boolean negotiated, String server, List<Use> uses, long skipped) {}
 

@@ -99,6 +99,7 @@ public abstract class Region {
         long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
         context.count(Counter.STEPS);
         part.steps++;
+        part.tracers.countStep();
         hasPass = false;
         part.account.reconsiderPasses();
         if (Journal.isNegotiated(stepId)) {
@@ -110,8 +111,8 @@ public abstract class Region {
                     .map(hold -> new TracedStep.Use(
                             hold.end().kind(), hold.end().definition.name(), hold.value()))
                     .toList();
-            TracedStep step = new TracedStep(stepId, Journal.isNegotiated(stepId), uses);
-            context.afterCommit(() -> List.copyOf(part.tracers).forEach(tracer -> tracer.accept(step)));
+            TracedStep step = new TracedStep(part.tracers.steps(), stepId, Journal.isNegotiated(stepId), uses);
+            context.afterCommit(() -> part.tracers.tell(step));
         }
     }
 

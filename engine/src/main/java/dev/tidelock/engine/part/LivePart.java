@@ -3,7 +3,7 @@ package dev.tidelock.engine.part;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.engine.Limits;
-import dev.tidelock.engine.TracedStep;
+import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
@@ -13,9 +13,7 @@ import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Firing;
 import dev.tidelock.engine.turn.Turnstile;
 import dev.tidelock.model.Value;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,7 @@ public final class LivePart {
     public final RoundLoad rounds = new RoundLoad();
     public final Budget budget;
     public final Budget.Account account;
-    public final List<Consumer<TracedStep>> tracers = new ArrayList<>(0);
+    public final Tracers tracers = new Tracers();
     public long waitingBytes;
     public long keptBytes;
     public long steps;

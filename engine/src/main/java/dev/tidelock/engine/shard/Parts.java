@@ -15,7 +15,7 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
-import dev.tidelock.engine.TracedStep;
+import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.deploy.Arrivals;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.end.OwnEnd;
@@ -280,13 +280,9 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public Runnable trace(long deployment, Consumer<TracedStep> listener) {
+    public @Nullable Tracers tracers(long deployment) {
         AssembledPart part = parts.get(deployment);
-        if (part == null) {
-            return () -> {};
-        }
-        part.live.tracers.add(listener);
-        return () -> part.live.tracers.remove(listener);
+        return part == null ? null : part.live.tracers;
     }
 
     @Override
