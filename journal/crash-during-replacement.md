@@ -17,3 +17,4 @@ majority of the old members and of the new. A promise applies while both of the 
 **Cost.** The newcomer's replies are ignored for the two commits of the change.
 
 **Tests.** `PairingTest`. The Raft simulator has a new invariant, `PROMISES_ARE_KEPT`, which fails at the first vouching for a broken promise. Before, it took two more faults to show one.
+In seed 7738 it found a stopping copy that acknowledged a snapshot to a leader other than its partner. That could lose nothing, since a snapshot is committed, but the copy no longer does it.

@@ -48,12 +48,17 @@ final class Pairing {
         this.host = raft.host;
     }
 
+    boolean dealsWith(String server) {
+        return !leaving && (promise == null || promise.partner().equals(server));
+    }
+
     /** Whether this copy may hear a message. It may hear a newcomer catch up, since that one counts for nothing yet. */
     boolean admits(String from, InTerm message) {
-        return !leaving
-                && (promise == null
-                        || promise.partner().equals(from)
-                        || (isNewcomersReply(from, message) && promise.members().equals(raft.log.members())));
+        return dealsWith(from)
+                || (!leaving
+                        && promise != null
+                        && isNewcomersReply(from, message)
+                        && promise.members().equals(raft.log.members()));
     }
 
     /** Begins to revoke the promise for a message that was not admitted, unless the pair does as well without it. */

@@ -199,7 +199,7 @@ public final class Raft {
             snapshotsHeld = 0;
             log.releaseThrough(previousIndex);
         }
-        if (leader != null && leading == null) {
+        if (leader != null && leading == null && pairing.dealsWith(leader)) {
             acknowledge(leader, snapshot.index());
         }
     }
