@@ -42,6 +42,10 @@ public final class HistoryChecker {
 
     private static final long SPARE_WORK = 2_000_000;
 
+    private static final String UNLESS_OUT_OF_REACH =
+            ", though its readers went on until they were refused; that is a loss"
+                    + " unless a part of the cluster was still out of reach";
+
     private record Reader(String port, String client) {
         static Reader of(Call call) {
             return new Reader(call.port(), call.client());
@@ -176,27 +180,34 @@ public final class HistoryChecker {
             replayed.get().finish(emptied).violations().forEach(report::add);
         }
         if (report.findings().clean()) {
-            search(recording, emptied);
-        }
-        if (replayed.isPresent() && report.findings().clean() && readersGaveUp(recording)) {
-            for (Violation missing : replayed.get().finish(true).violations()) {
-                report.undecided(missing.text() + ", though its readers went on until they were refused; that is a loss"
-                        + " unless a part of the cluster was still out of reach");
-            }
+            search(recording, emptied, replayed);
         }
         return report.findings();
     }
 
-    private void search(Recording recording, boolean emptied) {
+    private void search(Recording recording, boolean emptied, Optional<LiveChecker> replayed) {
+        Report report = recording.report;
+        boolean gaveUp = !emptied && readersGaveUp(recording);
+        List<String> missing = replayed.filter(_ -> gaveUp).stream()
+                .flatMap(checker -> checker.finish(true).violations().stream())
+                .map(Violation::text)
+                .toList();
+        boolean endsAtRest = emptied || (gaveUp && missing.isEmpty());
         Search.Result result = new Search(
-                        recording.wiring, recording.items, recording.clients(), arrivalBoundNs, emptied)
+                        recording.wiring, recording.items, recording.clients(), arrivalBoundNs, endsAtRest)
                 .run(SPARE_WORK, fresh);
+        String text = recording.name + ": " + result.text();
         switch (result.verdict()) {
-            case EXPLAINED -> {}
-            case IMPOSSIBLE ->
-                recording.report.add(Violation.Kind.NOT_ALLOWED, 1, "%s: %s", recording.name, result.text());
-            case LOST -> recording.report.add(Violation.Kind.LOST, 1, "%s: %s", recording.name, result.text());
-            case UNDECIDED -> recording.report.undecided(recording.name + ": " + result.text());
+            case EXPLAINED -> missing.forEach(item -> report.undecided(item + UNLESS_OUT_OF_REACH));
+            case IMPOSSIBLE -> report.add(Violation.Kind.NOT_ALLOWED, 1, "%s", text);
+            case UNDECIDED -> report.undecided(text);
+            case LOST -> {
+                if (emptied) {
+                    report.add(Violation.Kind.LOST, 1, "%s", text);
+                } else {
+                    report.undecided(text + UNLESS_OUT_OF_REACH);
+                }
+            }
         }
     }
 

@@ -224,6 +224,9 @@ class HistoryCheckerTest {
                 .extracting(Violation::kind)
                 .containsExactlyElementsOf(Stream.ofNullable(kind).toList());
         assertThat(findings.undecided()).isEmpty();
+        Findings withoutTheMark = check(checker(name), history);
+        assertThat(withoutTheMark.violations()).isEmpty();
+        assertThat(withoutTheMark.undecided()).hasSize(kind == null ? 0 : 1);
     }
 
     @Test

@@ -163,8 +163,7 @@ public final class Search {
             }
             if (schedule.placed() == schedule.total() && rest != null && mostPlaced < schedule.total()) {
                 mostPlaced = schedule.total();
-                obstacle = requireNonNullElse(rest.due, "items may still be under way")
-                        + ", though the readers waited to the end";
+                obstacle = requireNonNullElse(rest.due, "items may still be under way");
             }
             hiddenRun = schedule.placed() > placedBefore ? 0 : hiddenRun;
             long state = store.hash() + schedule.hash();
