@@ -1,7 +1,6 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.automaton.Patience;
-import java.util.function.BooleanSupplier;
 
 /** What an engine borrows from its host, having no clock, thread or failure detector of its own. */
 public interface Host {
@@ -28,11 +27,6 @@ public interface Host {
     interface Job {
         /** Any thread. It asks often whether it must stop, and the question may block to let other jobs run. */
         void run(Patience patience);
-
-        /** For a host that runs one job at a time. */
-        default void run(BooleanSupplier mustStop) {
-            run(_ -> mustStop.getAsBoolean());
-        }
 
         /** An input to the engine, once {@link #run} has returned. */
         void finish();

@@ -133,7 +133,7 @@ final class Leadership {
 
     private void runAside(Host.Job job) {
         clock.after(random.nextLong(5 * Clock.MILLISECOND), () -> {
-            job.run(() -> ended);
+            job.run(_ -> ended);
             input(_ -> job.finish());
         });
     }

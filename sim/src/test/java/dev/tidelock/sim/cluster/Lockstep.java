@@ -80,7 +80,7 @@ final class Lockstep {
 
         void runJobs() {
             while (!jobs.isEmpty()) {
-                jobs.peek().run(() -> false);
+                jobs.peek().run(_ -> false);
                 jobs.remove().finish();
             }
         }
