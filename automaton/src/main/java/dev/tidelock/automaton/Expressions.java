@@ -21,6 +21,7 @@ import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 
 /** The one CEL environment: standard functions and macros over JSON values, with a bounded cost. */
 public final class Expressions {
@@ -33,8 +34,12 @@ public final class Expressions {
     private static final int MAX_NESTING = 64;
     private static final int MAX_ITERATIONS = 10_000;
 
-    /** A compiled expression takes up to a few hundred bytes for each character. */
-    private static final int MAX_CACHED_CHARACTERS = 500_000;
+    private static final int MAX_CACHED_BYTES = 40 << 20;
+
+    // The most that compiled expressions were measured to keep of each.
+    private static final int CHARACTER_BYTES = 140;
+    private static final int PATTERN_BYTES = 25_000;
+    private static final Pattern PATTERN_OR_UNICODE_CLASS = Pattern.compile("matches|\\\\[pP]");
 
     private static final Cel CEL = Operators.install(CelFactory.plannerCelBuilder())
             .setOptions(CelOptions.current()
@@ -50,8 +55,8 @@ public final class Expressions {
             .build();
 
     private static final Cache<Source, Expression> COMPILED = CacheBuilder.newBuilder()
-            .maximumWeight(MAX_CACHED_CHARACTERS)
-            .weigher((Source source, Expression _) -> 20 + source.expression().length())
+            .maximumWeight(MAX_CACHED_BYTES)
+            .weigher((Source source, Expression _) -> heapBytes(source.expression()))
             .build();
 
     private record Source(String expression, List<String> variables) {}
@@ -71,6 +76,13 @@ public final class Expressions {
     /** Whether a valid expression may give what JSON has no type for: a timestamp, a duration or bytes. */
     public static boolean mayExceedJson(String expression, List<String> variables) {
         return compile(expression, variables).mayExceedJson();
+    }
+
+    /** Roughly the most heap that a valid expression takes once it is compiled. */
+    public static int heapBytes(String expression) {
+        int patterns =
+                (int) PATTERN_OR_UNICODE_CLASS.matcher(expression).results().count();
+        return CHARACTER_BYTES * expression.length() + PATTERN_BYTES * patterns;
     }
 
     /** Loads the library, which the first expression to be compiled and the first to be run would wait for. */

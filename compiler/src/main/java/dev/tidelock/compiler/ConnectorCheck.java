@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.automaton.Expressions;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
@@ -39,8 +40,9 @@ public final class ConnectorCheck {
         this.nodeCount = nodeCount;
     }
 
-    /** Throws a {@link PlanException} that names the first fault. */
-    public static void validate(Connector connector) {
+    /** Throws a {@link PlanException} that names the first fault. Returns the heap that its expressions will take. */
+    @CanIgnoreReturnValue
+    public static long validate(Connector connector) {
         require(Objects.nonNull(connector), "the connector is missing");
         List<String> nodes = whole(connector.nodes(), "nodes");
         require(nodes.size() <= ConnectorLimits.NODES, "over the limit of 1,000,000 nodes");
@@ -60,6 +62,9 @@ public final class ConnectorCheck {
                 throw new PlanException("channel " + index + " (" + shown(channel.origin()) + "): " + e.getMessage());
             }
         }
+        return check.expressions.stream()
+                .mapToLong(expression -> Expressions.heapBytes(expression.text()))
+                .sum();
     }
 
     private static void checkNames(List<String> names, String what) {

@@ -26,13 +26,17 @@ final class DeployCheck {
         if (request.connector() == null || request.placement().stream().anyMatch(Objects::isNull)) {
             throw bad("a deploy needs a connector, and each of its placement rules must be an object");
         }
+        long expressionBytes;
         try {
-            ConnectorCheck.validate(request.connector());
+            expressionBytes = ConnectorCheck.validate(request.connector());
         } catch (PlanException e) {
             throw bad(String.valueOf(e.getMessage()));
         }
         Footprint.requireRoomToPlan(
-                request.name(), request.connector(), Runtime.getRuntime().maxMemory());
+                request.name(),
+                request.connector(),
+                expressionBytes,
+                Runtime.getRuntime().maxMemory());
         String meaning = digest(withoutOrigins(request.connector()));
         if (!request.force()) {
             deadlocks.require(request.name(), request.connector(), meaning);

@@ -53,9 +53,10 @@ public final class Footprint {
         return heapBytes / 2;
     }
 
-    public static void requireRoomToPlan(String name, Connector connector, long heapBytes) {
+    public static void requireRoomToPlan(String name, Connector connector, long expressionBytes, long heapBytes) {
         long bytes = (long) PLANNED_PORT_BYTES * connector.ports().size()
-                + (long) PLANNED_CHANNEL_BYTES * connector.channels().size();
+                + (long) PLANNED_CHANNEL_BYTES * connector.channels().size()
+                + expressionBytes;
         requireRoom(name + " is too large: checking it would take", bytes, heapBytes);
     }
 

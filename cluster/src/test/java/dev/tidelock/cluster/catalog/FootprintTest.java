@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Operation;
@@ -64,9 +65,22 @@ class FootprintTest {
                 Collections.nCopies(
                         ConnectorLimits.CHANNELS,
                         new Connector.Channel(new Primitive.Sync(), List.of(0), List.of(1), "")));
-        Footprint.requireRoomToPlan("wide", widest, 8 * HEAP);
-        assertThatThrownBy(() -> Footprint.requireRoomToPlan("wide", widest, HEAP))
+        Footprint.requireRoomToPlan("wide", widest, 0, 8 * HEAP);
+        assertThatThrownBy(() -> Footprint.requireRoomToPlan("wide", widest, 0, HEAP))
                 .hasMessageContainingAll("wide is too large", "limit");
+    }
+
+    @Test
+    void compiledPatternsCount() {
+        String patterns = "'a'.matches('a{490}')||".repeat(170) + "value";
+        var connector = new Connector(
+                List.of("a", "b"),
+                List.of(),
+                List.of(new Connector.Channel(new Primitive.Filter(patterns), List.of(0), List.of(1), "")));
+        long bytes = ConnectorCheck.validate(connector);
+        Footprint.requireRoomToPlan("sieve", connector, bytes, HEAP);
+        assertThatThrownBy(() -> Footprint.requireRoomToPlan("sieve", connector, bytes, 8 << 20))
+                .hasMessageContaining("sieve is too large");
     }
 
     @Test
