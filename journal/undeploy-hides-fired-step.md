@@ -26,5 +26,8 @@ The catalog keeps a line for each closed port that had clients. A 404 for such a
 The first version let a stream open on a closed port every time. Clients ask again for a while after a 404, and each opening began that
 wait anew, so a waiting `take` never ended. A stream that has been told that the port is gone is now turned away (`Dismissals`).
 
+It also made a 404 into a 503 at a server that had not heard of the undeploy yet, since the shard's redirect to the closed port counted as a try that
+may have acted. The kept outcomes settle that, so their 404 now stands. `HttpApiTest` showed it now and then.
+
 Keeping sessions open until their rounds end would have mended the script, but not a lost answer. `done` and `resume` still get 404 on a
 closed port, and so do repeats for a name that 0.2.0 undeployed, until it is deployed again.

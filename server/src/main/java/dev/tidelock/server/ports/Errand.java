@@ -162,8 +162,11 @@ final class Errand {
             askAgain(response.getError());
         } else if (response.hasError()) {
             ApiException error = Failure.exception(response.getError());
-            // A round may hold the operation of a session that is ended.
-            if (response.hasOpened() && !route.isClosed() && error.failure() == Failure.NOT_FOUND) {
+            if (error.failure() == Failure.NOT_FOUND && route.isClosed()) {
+                // Its kept outcomes are final, and have none for an earlier try.
+                mayHaveHappened &= !commission.hasOperation();
+            } else if (error.failure() == Failure.NOT_FOUND && response.hasOpened()) {
+                // A round may hold the operation of a session that is ended.
                 noteUnanswered();
             }
             failed(error);
