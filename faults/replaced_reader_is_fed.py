@@ -21,7 +21,7 @@ class Reader:
     def __init__(self, c: Cluster, port: str) -> None:
         self.process = c.start("take", port, "--follow", "--client", "billing", heap="256m")
         self.items: list[str] = []
-        background(lambda: [self.items.append(line[1:40].split()[0]) for line in self.process.stdout or ()])
+        background(lambda: self.items.extend(line[1:40].split()[0] for line in self.process.stdout or ()))
 
     def late(self) -> set[str]:
         return {item for item in self.items if item.startswith("late")}
