@@ -44,11 +44,20 @@ final class WrittenItems {
         note = new LocalNote("takes", reader.port(), reader.client());
         try {
             earlier = new HashSet<>(note.read());
+            // A cluster that is made anew gives the same steps again, but has not settled those numbers yet.
+            if (earlier.stream().anyMatch(key -> seq(key) >= reader.nextSeqAtOpen())) {
+                earlier.clear();
+                note.delete();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         noted = !earlier.isEmpty();
-        earlier.removeIf(key -> Long.parseLong(key.substring(0, key.indexOf(' '))) <= reader.doneAtOpen());
+        earlier.removeIf(key -> seq(key) <= reader.doneAtOpen());
+    }
+
+    private static long seq(String key) {
+        return Long.parseLong(key.substring(0, key.indexOf(' ')));
     }
 
     boolean wasWrittenEarlier(Outcome.Completed taken) {

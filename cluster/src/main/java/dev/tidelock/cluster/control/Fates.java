@@ -25,6 +25,9 @@ final class Fates {
     /** The new buffers and cells to which acknowledged items can get, although no put can. */
     final List<String> stranded;
 
+    /** Buffers that are to start with other tokens while all their old ones are out. */
+    private final List<Holder> lenders = new ArrayList<>();
+
     private final Succession succession;
     private final ToLongFunction<Holder> counts;
     private final boolean approved;
@@ -48,6 +51,10 @@ final class Fates {
                         .add(match);
             }
         }
+        if (!withItems.isEmpty()) {
+            lenders.forEach(lender -> losses.add(
+                    "buffer " + lender.name() + " would start afresh, while held items may have its tokens"));
+        }
         Set<Integer> turnedBack = new HashSet<>();
         circuits.forEach((circuit, places) -> {
             if (judgeTokens(circuit, places) && !approved) {
@@ -70,6 +77,9 @@ final class Fates {
         if (count(match) == 0) {
             if (heir != null && reseeded) {
                 restarts.add("buffer " + heir.name() + " starts afresh, with " + Inheritance.items(heir.initial()));
+                if (match.before().initial() > 0 && heir.initial() > 0) {
+                    lenders.add(heir);
+                }
             } else if (heir != null) {
                 kept.add(match);
             }

@@ -75,6 +75,19 @@ class TokensTest {
     }
 
     @Test
+    void aWindowGetsNoNewCreditsWhileItemsHoldTheOldOnes() {
+        String window = "main(in, out) { sync(in, a) fifo<5>(a, b) sync(b, out) sync(b, p[0])"
+                + " for i = 1..%d fifofull<0>(p[i - 1], p[i]) syncdrain(a, p[%<d]) }";
+
+        assertThat(Bequest.of(window.formatted(3), window.formatted(5), "a->b")
+                        .inheritance
+                        .losses())
+                .singleElement()
+                .asString()
+                .endsWith("would start afresh, while held items may have its tokens");
+    }
+
+    @Test
     void itemsStayItemsWhereverTheyCanGetOnceTheirPortIsGone() {
         String open = "main(old, out) { variable(old, a) fifo1(a, b) filter<\"true\">(b, c) fifo1(c, out) }";
         String closed = open.replace("main(old, ", "main(");
