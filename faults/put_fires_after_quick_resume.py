@@ -1,6 +1,7 @@
 """A put that reached a server before its client's `resume` does nothing after it (A5, docs/api.md).
 
-A follower is paused and sent a put. `--wait` seconds later the client resumes elsewhere, and is told that the put's seq is
+A follower is paused and sent a put. `--wait` seconds later the client resumes elsewhere, and is told that the
+put's seq is
 unused. The follower wakes `--stall` seconds after it was paused. The put must not fire. `--wait 0.6` is the control.
 """
 
