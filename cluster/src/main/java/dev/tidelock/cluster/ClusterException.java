@@ -13,7 +13,9 @@ public final class ClusterException extends RuntimeException {
         /** It would lose items, or a check failed. Nothing changed. */
         REFUSED,
         /** A server or the catalog did not answer. The request may yet take effect, and is safe to repeat. */
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** A later call has named its subject. An earlier copy may have acted. No server repeats it, though its caller may. */
+        OVERTAKEN
     }
 
     private final Kind kind;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -168,6 +169,9 @@ class RepairTest {
             assertThat(down.catalog().waitingFor()).contains("server b1, which does not answer");
             assertThatThrownBy(() -> cluster.admin().recover(new Membership.Recover(0, "a1", false)))
                     .hasMessageContaining("may vanish");
+            var held = new AdminCall("held", System.nanoTime() - TimeUnit.MINUTES.toNanos(1));
+            assertThatThrownBy(() -> cluster.admin().during(held).recover(new Membership.Recover(0, "a1", true)))
+                    .hasMessageContaining("held up");
 
             cluster.admin().recover(new Membership.Recover(0, "a1", true));
             for (Status.ShardStatus each : down.shards()) {

@@ -14,6 +14,9 @@ public interface ShardState {
     /** Applies the committed record of a turn that this process took. It parses nothing, and shares the turn's values. */
     void applyOwn(Turn turn);
 
+    /** All that has been applied had happened by this time. What is never dated counts as no older than the next term. */
+    void date(long nanos);
+
     /** Grows with each part that is installed or restored. */
     long installs();
 

@@ -14,6 +14,7 @@ import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,47 @@ class GenerationsTest {
         assertThat(open(new Opening(true, OLD, OptionalLong.of(before))).state).isEqualTo("SUPERSEDED");
     }
 
+    @Test
+    void aRequestFromBeforeAResumeStaysOutAfterAFailover() {
+        long before = nowNanos;
+        open(new Opening(true, NEW));
+        long after = nowNanos;
+        failOver();
+
+        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(single(ANY_GENERATION, after).state).isEqualTo("again " + NEW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRequestFromAfterAResumeOrAnErasureOutlastsALongOutage(boolean erased) {
+        Client client = open(new Opening(true, NEW));
+        if (erased) {
+            client.session.forget();
+            run();
+        }
+        long after = nowNanos;
+        nowNanos += TimeUnit.MINUTES.toNanos(1);
+        failOver();
+
+        assertThat(single(ANY_GENERATION, after).state).startsWith("again");
+    }
+
+    @Test
+    void aGenerationKeepsItsAgeAmongVeryManyLaterOnes() {
+        long before = nowNanos;
+        open(new Opening(true, NEW)).put(1);
+        for (int other = 0; other < 5000; other++) {
+            new Client("other-" + other, new Opening(true, ANY_GENERATION));
+        }
+        run();
+        long after = nowNanos;
+        failOver();
+
+        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(single(ANY_GENERATION, after).state).isEqualTo("again " + NEW);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anErasedNameKeepsOutWhatCameBeforeAndThenStartsAnew(boolean failsOver) {
@@ -109,8 +151,9 @@ class GenerationsTest {
         assertThat(open(new Opening(false, ANY_GENERATION)).nextSeq).isEqualTo(1);
     }
 
-    @Test
-    void aLateRequestIsKeptOutEvenWhenItsTombstoneHasGone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateRequestIsKeptOutEvenWhenItsTombstoneHasGone(boolean failsOver) {
         long before = nowNanos;
         open(new Opening(false, ANY_GENERATION)).session.forget();
         run();
@@ -118,6 +161,9 @@ class GenerationsTest {
             new Client("other-" + other, new Opening(false, ANY_GENERATION)).session.forget();
         }
         run();
+        if (failsOver) {
+            failOver();
+        }
 
         assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
         assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
@@ -158,6 +204,7 @@ class GenerationsTest {
             ByteString record = turn.record();
             if (record != null) {
                 state.apply(record);
+                state.date(nowNanos);
                 turn.onCommit();
             }
         }

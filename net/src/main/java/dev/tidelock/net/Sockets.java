@@ -10,16 +10,21 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** A server's sockets. They are Linux's own where that can be, since far less code then runs for each message. */
 public final class Sockets {
     /** In each group. They are few, so that each wakes to a batch of work. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+    /** The coarsest step in which Linux counts time for TCP. */
+    private static final long JIFFY_MILLIS = 10;
 
     private Sockets() {}
 
@@ -37,10 +42,17 @@ public final class Sockets {
 
     /** What TCP takes the connection's round trip to be; 0 if the system does not say. */
     public static long roundTripNanos(Channel channel) {
+        return TimeUnit.MICROSECONDS.toNanos(ask(channel, EpollTcpInfo::rtt));
+    }
+
+    /** At least how long ago the connection's latest bytes reached this machine; 0 if the system does not say. */
+    public static long sinceReceivedNanos(Channel channel) {
+        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, ask(channel, EpollTcpInfo::lastDataRecv) - JIFFY_MILLIS));
+    }
+
+    private static long ask(Channel channel, ToLongFunction<EpollTcpInfo> figure) {
         try {
-            return channel instanceof EpollSocketChannel socket
-                    ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
-                    : 0;
+            return channel instanceof EpollSocketChannel socket ? figure.applyAsLong(socket.tcpInfo()) : 0;
         } catch (ChannelException closed) {
             return 0;
         }

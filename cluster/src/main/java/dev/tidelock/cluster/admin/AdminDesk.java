@@ -118,8 +118,9 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Membership.Reply recover(Membership.Recover request) {
+        AdminCall made = call.get();
         fresh();
-        return new Recovery(view, follower, calls, leaderCalls).recover(request);
+        return new Recovery(view, follower, calls, leaderCalls).recover(request, made);
     }
 
     @Override

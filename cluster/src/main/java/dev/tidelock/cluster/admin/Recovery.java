@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -8,6 +9,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Regrouping;
@@ -21,6 +23,9 @@ final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+    /** Longer than it takes to ask every server. A call that is older was held up, and its caller may have moved on. */
+    private static final Duration FRESH = Duration.ofSeconds(15);
+
     private final CatalogView view;
     private final Follower follower;
     private final Calls calls;
@@ -33,7 +38,7 @@ final class Recovery {
         this.leaders = leaders;
     }
 
-    Membership.Reply recover(Membership.Recover request) {
+    Membership.Reply recover(Membership.Recover request, AdminCall call) {
         int id = request.shard();
         String label = Shard.label(id);
         List<String> everyone = view.get().members().stream()
@@ -80,6 +85,9 @@ final class Recovery {
             throw refuse("recovering " + label + " gives up its copies on " + String.join(", ", lost)
                     + ". What only they saved is lost: acknowledged items may vanish or be delivered twice."
                     + " Those servers must never start again with their old data. Confirm to go on");
+        }
+        if (System.nanoTime() - call.arrivedNanos() > FRESH.toNanos()) {
+            throw Waiting.unavailable("this call was held up, and did nothing");
         }
 
         LOG.warn("Recovering {} from {}, giving up {}", label, survivors, lost);

@@ -4,18 +4,19 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.RecentCall;
+import dev.tidelock.cluster.control.Arrivals.Arrival;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  * for its subject.
  */
 public final class Changes {
-    /** Calls that reach the cluster so close together were made side by side, and may act in any order. */
-    private static final long TOGETHER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** No clock spans leaders. A call may wait so long for an election and still pass for the latest. */
-    private static final long ELECTION_NANOS = TimeUnit.SECONDS.toNanos(6);
-
     private static final int MESSAGE_LENGTH = 500;
 
     /** One try of a call, which reached the cluster so long ago. */
@@ -56,16 +51,18 @@ public final class Changes {
     }
 
     private final Consumer<Consumer<Edit>> writer;
-    private final long startedNanos = System.nanoTime();
+    private final LongUnaryOperator heardNanos;
     private final Map<String, CompletableFuture<Object>> running = new ConcurrentHashMap<>();
 
-    // These are used only within edits, which take turns.
-    private final Map<String, Long> latestArrivalNanos = new HashMap<>();
-    private @Nullable List<RecentCall> recent;
+    /** It is used only within edits, which take turns. */
+    private @Nullable History history;
 
-    /** {@code writer} is {@link CatalogWriter#update}. */
-    Changes(Consumer<Consumer<Edit>> writer) {
+    private record History(List<RecentCall> calls, Arrivals arrivals) {}
+
+    /** {@code writer} is {@link CatalogWriter#update}, and {@code heardNanos} is {@link CatalogView#heardNanos}. */
+    Changes(Consumer<Consumer<Edit>> writer, LongUnaryOperator heardNanos) {
         this.writer = writer;
+        this.heardNanos = heardNanos;
     }
 
     /** The method by which copies of such a request travel. */
@@ -93,8 +90,8 @@ public final class Changes {
     }
 
     private Object run(Copy copy, Subject subject, Supplier<?> work) {
-        long arrivedNanos = System.nanoTime() - copy.ageNanos();
-        var admission = new Admission(copy.id(), subject, arrivedNanos);
+        var admission =
+                new Admission(copy.id(), subject, Arrival.of(System.nanoTime() - copy.ageNanos(), copy.request()));
         writer.accept(admission::decide);
         if (admission.objection != null) {
             throw admission.objection;
@@ -116,7 +113,7 @@ public final class Changes {
     private void saveRefusal(Edit edit, String id, ClusterException cause) {
         var refusal = new RecentCall.Refusal(
                 cause.kind(), Ascii.truncate(String.valueOf(cause.getMessage()), MESSAGE_LENGTH, "..."));
-        recent(edit).replaceAll(call -> {
+        history(edit).calls().replaceAll(call -> {
             if (!call.id().equals(id)) {
                 return call;
             }
@@ -125,33 +122,33 @@ public final class Changes {
         });
     }
 
-    private List<RecentCall> recent(Edit edit) {
-        if (recent == null) {
-            recent = new ArrayList<>(RecentCall.in(edit.base()));
-            recent.forEach(call -> latestArrivalNanos.put(call.subject(), startedNanos - ELECTION_NANOS));
+    private History history(Edit edit) {
+        if (history == null) {
+            List<RecentCall> inherited = RecentCall.in(edit.base());
+            history = new History(new ArrayList<>(inherited), new Arrivals(inherited, heardNanos));
         }
-        return recent;
+        return history;
     }
 
     /** Whether one copy may act. An objection is told only once what it rests on has committed. */
     private final class Admission {
         private final String id;
         private final Subject subject;
-        private final long arrivedNanos;
+        private final Arrival arrival;
         private @Nullable ClusterException objection;
         private boolean mayHaveActed;
 
-        Admission(String id, Subject subject, long arrivedNanos) {
+        Admission(String id, Subject subject, Arrival arrival) {
             this.id = id;
             this.subject = subject;
-            this.arrivedNanos = arrivedNanos;
+            this.arrival = arrival;
         }
 
         void decide(Edit edit) {
             if (edit.base().version() == 0) {
                 throw Waiting.unavailable("the cluster is still being founded");
             }
-            List<RecentCall> calls = recent(edit);
+            List<RecentCall> calls = history(edit).calls();
             List<RecentCall> rivals = calls.stream()
                     .filter(call -> call.subject().equals(subject.label()))
                     .toList();
@@ -159,8 +156,7 @@ public final class Changes {
                     .filter(call -> call.id().equals(id))
                     .findAny()
                     .orElse(null);
-            Long latestNanos = latestArrivalNanos.get(subject.label());
-            if (known == null && (latestNanos == null || latestNanos - arrivedNanos < TOGETHER_NANOS)) {
+            if (known == null && !history(edit).arrivals().hasLater(subject.label(), arrival)) {
                 begin(edit, calls);
             } else if (known == null) {
                 objection = overtaken("it was held up, and did nothing");
@@ -182,11 +178,13 @@ public final class Changes {
             if (calls.size() > RecentCall.KEPT) {
                 calls.removeFirst();
             }
-            latestArrivalNanos.merge(subject.label(), arrivedNanos, Math::max);
+            history(edit).arrivals().add(subject.label(), arrival);
         }
 
         private ClusterException overtaken(String fate) {
-            return Waiting.unavailable("a later call about " + subject.label() + " has overtaken this one; " + fate);
+            return new ClusterException(
+                    ClusterException.Kind.OVERTAKEN,
+                    "a later call about " + subject.label() + " has overtaken this one; " + fate);
         }
     }
 }

@@ -223,7 +223,7 @@ public final class Controller implements Copy.CatalogDuty {
         CompletableFuture<Void> reconciled = new CompletableFuture<>();
         current = new Term(
                 writer,
-                new Changes(writer::update),
+                new Changes(writer::update, view::heardNanos),
                 reconciliation,
                 reconciled,
                 roster,

@@ -162,6 +162,7 @@ final class ShardMachine implements StateMachine {
         used = !fences.isEmpty();
         backlog.clear();
         state = CommittedState.restore(snapshot);
+        state.date(EngineHost.nowNanos());
         installs = state.installs();
     }
 
@@ -215,15 +216,23 @@ final class ShardMachine implements StateMachine {
     private void applyEngineRecord(ByteBuffer record) {
         Turn own = ownTurns.poll();
         if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {
-            backlog.add(record.remaining(), () -> state.applyOwn(own));
+            postpone(record.remaining(), () -> state.applyOwn(own));
         } else {
             ByteString bytes = UnsafeByteOperations.unsafeWrap(
                     record.array(), record.arrayOffset() + record.position(), record.remaining());
-            backlog.add(bytes.size(), () -> state.apply(bytes));
+            postpone(bytes.size(), () -> state.apply(bytes));
         }
         if (ordered) {
             ordered = false;
             backlog.applyAll();
         }
+    }
+
+    private void postpone(long heldBytes, Runnable apply) {
+        long committedNanos = EngineHost.nowNanos();
+        backlog.add(heldBytes, () -> {
+            apply.run();
+            state.date(committedNanos);
+        });
     }
 }

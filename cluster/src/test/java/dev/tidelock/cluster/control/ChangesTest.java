@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.control;
 
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,15 +13,20 @@ import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.RecentCall;
+import dev.tidelock.cluster.control.Arrivals.Arrival;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ChangesTest {
     private Catalog catalog = Catalogs.crowd(2);
-    private Changes changes = new Changes(this::update);
+    private final Map<Long, Long> heardNanos = new HashMap<>();
+    private Changes changes = new Changes(this::update, heardNanos::get);
 
     @Test
     void aRepeatGoesOnUntilALaterCallHasTheSameSubject() {
@@ -30,7 +38,7 @@ class ChangesTest {
         answer("second", "s0", this::act);
         failOver();
 
-        assertThat(answer("first", "s0", this::act)).isEqualTo("UNAVAILABLE");
+        assertThat(answer("first", "s0", this::act)).isEqualTo("OVERTAKEN");
     }
 
     @Test
@@ -47,11 +55,52 @@ class ChangesTest {
     void anUnknownCallThatIsOlderThanTheLastDoesNothing() {
         answer("repeat", "s0", this::act);
 
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNAVAILABLE");
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("OVERTAKEN");
         assertThat(answer("held elsewhere", Duration.ofHours(1), "s1", this::act))
                 .isEqualTo("acted");
         failOver();
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNAVAILABLE");
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("OVERTAKEN");
+    }
+
+    @Test
+    void aCallThatWasHeldOnlyBrieflyStaysOutAfterAFailover() {
+        long heldNanos = System.nanoTime() - SECONDS.toNanos(1);
+        answer("repeat", "s0", this::act);
+        failOver();
+
+        assertThat(answer("held", since(heldNanos), "s0", this::act)).isEqualTo("OVERTAKEN");
+    }
+
+    @Test
+    void aCallThatCameAfterTheLastOutlastsALongElection() {
+        answer("first", "s0", this::act);
+        heardNanos.replaceAll((_, nanos) -> nanos - HOURS.toNanos(2));
+        failOver();
+
+        assertThat(answer("second", Duration.ofHours(1), "s0", this::act)).isEqualTo("acted");
+    }
+
+    @Test
+    void aHeldCallStaysOutWhenTheCatalogHasForgottenItsRival() {
+        for (int call = 0; call <= RecentCall.KEPT; call++) {
+            answer("call " + call, call == 0 ? "s0" : "s1", this::act);
+        }
+        failOver();
+
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("OVERTAKEN");
+    }
+
+    @Test
+    void onlyCallsThatAskTheSameMayActOutOfOrder() {
+        var arrivals = new Arrivals(List.of(), _ -> 0);
+        ByteString deploy = ByteString.copyFromUtf8("deploy");
+        ByteString undeploy = ByteString.copyFromUtf8("undeploy");
+        arrivals.add("c", Arrival.of(MILLISECONDS.toNanos(200), deploy));
+
+        assertThat(arrivals.hasLater("c", Arrival.of(0, deploy))).isFalse();
+        assertThat(arrivals.hasLater("c", Arrival.of(0, undeploy))).isTrue();
+        arrivals.add("c", Arrival.of(MILLISECONDS.toNanos(300), undeploy));
+        assertThat(arrivals.hasLater("c", Arrival.of(0, undeploy))).isTrue();
     }
 
     @Test
@@ -96,6 +145,10 @@ class ChangesTest {
         }
     }
 
+    private static Duration since(long nanos) {
+        return Duration.ofNanos(System.nanoTime() - nanos);
+    }
+
     private String act() {
         return "acted";
     }
@@ -105,10 +158,11 @@ class ChangesTest {
     }
 
     private void failOver() {
-        changes = new Changes(this::update);
+        changes = new Changes(this::update, heardNanos::get);
     }
 
     private void update(Consumer<Edit> change) {
         catalog = Catalogs.edited(catalog, change);
+        heardNanos.putIfAbsent(catalog.version(), System.nanoTime());
     }
 }

@@ -10,9 +10,6 @@ import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.StoredGenerations;
 import dev.tidelock.engine.turn.Context;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps out of one port what was sent before its client resumed or was erased. A stream shows its generation. A single
@@ -22,25 +19,19 @@ import java.util.concurrent.TimeUnit;
  * keeps each that was replaced, so that a late attempt to begin it fails.
  */
 final class Generations {
-    /** No clock spans leaders. A request may wait so long for a failover and still pass for newer than a resume. */
-    private static final long FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     private final PortEnd port;
     private final Context context;
     private final StoredGenerations stored;
-    private final long startedNanos;
 
-    /** When each generation began that did so here, for as long as it is stored as a name's. */
-    private final Map<Long, Long> beganNanos = new HashMap<>(0);
-
-    /** The latest of those times that went with its tombstone. */
-    private long lostNanos = Long.MIN_VALUE;
+    /** By when every generation had begun that went with its tombstone. */
+    private long lostNanos;
 
     Generations(PortEnd port) {
         this.port = port;
         this.context = port.region.context;
         this.stored = port.store.generations();
-        this.startedNanos = context.nowNanos;
+        Effect.Tombstone witness = stored.erasureAfterDisplaced();
+        lostNanos = witness == null ? Long.MIN_VALUE : began(witness);
     }
 
     /** Whether the session may open. If not, it has been ended. */
@@ -55,7 +46,7 @@ final class Generations {
         } else if (shown == current) {
             stale = false;
         } else if (single) {
-            stale = arrivedNanos < began(current);
+            stale = arrivedNanos < context.births.of(current);
         } else {
             stale = !opening.resume() && shown != ANY_GENERATION;
         }
@@ -109,21 +100,17 @@ final class Generations {
         return tombstone == null ? FIRST_GENERATION : tombstone.generation();
     }
 
-    private long began(long generation) {
-        return beganNanos.getOrDefault(generation, generation < 0 ? startedNanos : startedNanos - FAILOVER_NANOS);
+    private long began(Effect.Tombstone tombstone) {
+        return Math.min(context.births.of(tombstone.generation()), context.nowNanos);
     }
 
-    /** The time is known only in the turn. Until then, whatever has arrived is older. */
     private void begin(ClientLane lane, long generation) {
         String client = lane.ledger.client();
         long replaced = of(client);
         if (replaced > FIRST_GENERATION) {
             bury(key(client, replaced), FIRST_GENERATION);
         }
-        beganNanos.remove(replaced);
         set(lane, generation);
-        beganNanos.put(generation, Long.MAX_VALUE);
-        context.timers.after(0, () -> beganNanos.replace(generation, context.nowNanos));
     }
 
     private void set(ClientLane lane, long generation) {
@@ -134,9 +121,11 @@ final class Generations {
 
     private void bury(long key, long generation) {
         Effect.Tombstone displaced = stored.displacedBy(key);
-        if (displaced != null && displaced.key() != key && !stored.isOfLedger(displaced.generation())) {
-            Long began = beganNanos.remove(displaced.generation());
-            lostNanos = began == null ? lostNanos : Math.max(lostNanos, Math.min(began, context.nowNanos));
+        if (displaced != null
+                && displaced.key() != key
+                && displaced.generation() != FIRST_GENERATION
+                && !stored.isOfLedger(displaced.generation())) {
+            lostNanos = Math.max(lostNanos, began(displaced));
         }
         port.region.part.write(new Effect.Tombstone(port.store.index(), key, generation));
     }

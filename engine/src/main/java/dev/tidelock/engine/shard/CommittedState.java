@@ -45,6 +45,11 @@ public final class CommittedState implements ShardState {
     }
 
     @Override
+    public void date(long nanos) {
+        store.births().date(nanos);
+    }
+
+    @Override
     public long installs() {
         return store.installs();
     }

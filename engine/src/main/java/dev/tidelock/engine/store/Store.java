@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Store {
     private final int shard;
     private final Map<Long, PartStore> parts = new LinkedHashMap<>();
+    private final Births births = new Births();
     private @Nullable PartStore selected;
     private long stepLimit;
     private long installs;
@@ -34,6 +35,10 @@ public final class Store {
     /** Counts the parts that were installed in this object, and those that have been filled. It is not saved. */
     public long installs() {
         return installs;
+    }
+
+    public Births births() {
+        return births;
     }
 
     public Collection<PartStore> parts() {
@@ -71,6 +76,20 @@ public final class Store {
                         : 0;
                 requireNonNull(selected).apply(effect);
             }
+            case Effect.Generation next -> {
+                births.note(next.generation());
+                requireNonNull(selected).apply(effect);
+            }
+            case Effect.Tombstone stone -> {
+                if (!requireNonNull(selected)
+                        .ends()
+                        .get(stone.end())
+                        .generations()
+                        .isOfLedger(stone.generation())) {
+                    births.note(stone.generation());
+                }
+                selected.apply(effect);
+            }
             default -> requireNonNull(selected).apply(effect);
         }
     }
@@ -79,6 +98,7 @@ public final class Store {
     public Store copy() {
         Store copy = new Store(shard);
         describe(copy::apply);
+        copy.births.replaceWith(births);
         return copy;
     }
 

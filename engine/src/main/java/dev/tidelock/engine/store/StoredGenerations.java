@@ -1,5 +1,7 @@
 package dev.tidelock.engine.store;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tidelock.engine.Opening;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,6 +16,7 @@ public final class StoredGenerations {
     public static final int TOMBSTONES = 1024;
 
     private final Map<Integer, Effect.Generation> byLane = new LinkedHashMap<>(0);
+    private final Multiset<Long> ofLedgers = HashMultiset.create(0);
     private final Deque<Effect.Tombstone> tombstones = new ArrayDeque<>(0);
 
     public long of(int lane) {
@@ -22,7 +25,7 @@ public final class StoredGenerations {
     }
 
     public boolean isOfLedger(long generation) {
-        return byLane.values().stream().anyMatch(known -> known.generation() == generation);
+        return ofLedgers.contains(generation);
     }
 
     public Effect.@Nullable Tombstone tombstone(long key) {
@@ -40,16 +43,33 @@ public final class StoredGenerations {
         return same != null || tombstones.size() < TOMBSTONES ? same : tombstones.getFirst();
     }
 
+    /** The first erasure since the tombstones that have been pushed out, if any may have been. */
+    public Effect.@Nullable Tombstone erasureAfterDisplaced() {
+        return tombstones.size() < TOMBSTONES
+                ? null
+                : tombstones.stream()
+                        .filter(tombstone -> tombstone.generation() < 0)
+                        .findFirst()
+                        .orElse(null);
+    }
+
     boolean hasTombstones() {
         return !tombstones.isEmpty();
     }
 
     void set(Effect.Generation generation) {
-        byLane.put(generation.lane(), generation);
+        release(byLane.put(generation.lane(), generation));
+        ofLedgers.add(generation.generation());
     }
 
     void forget(int lane) {
-        byLane.remove(lane);
+        release(byLane.remove(lane));
+    }
+
+    private void release(Effect.@Nullable Generation replaced) {
+        if (replaced != null) {
+            ofLedgers.remove(replaced.generation());
+        }
     }
 
     void add(Effect.Tombstone tombstone) {

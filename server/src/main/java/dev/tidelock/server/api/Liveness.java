@@ -20,9 +20,9 @@ public final class Liveness {
         stopping = true;
     }
 
-    /** For a request that is read now. */
-    public Receipt receipt() {
-        return Receipt.after(clock.unreadNanos());
+    /** For a request that is read now, and is known to have lain in its socket for so long. */
+    public Receipt receipt(long inSocketNanos) {
+        return Receipt.after(inSocketNanos, clock.unreadNanos());
     }
 
     public boolean isLive() {

@@ -61,7 +61,7 @@ final class AdminService extends AdminGrpc.AdminImplBase implements ServerInterc
                         request.getJsonBytes(),
                         PASS.get(),
                         request.getId(),
-                        network.liveness().receipt())
+                        network.liveness().receipt(0))
                 .whenCompleteAsync(
                         (json, thrown) -> {
                             if (thrown == null) {

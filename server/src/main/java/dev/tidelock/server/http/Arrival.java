@@ -21,14 +21,14 @@ final class Arrival {
     private boolean malformed;
 
     /** {@code onShed} is run on {@code thread} if the request is turned down to make room for another. */
-    Arrival(HttpRequest head, Routes routes, EventExecutor thread, Runnable onShed) {
+    Arrival(HttpRequest head, long inSocketNanos, Routes routes, EventExecutor thread, Runnable onShed) {
         room = routes.budget.body(() -> thread.execute(() -> {
             endpoint = turnDown(shortage());
             onShed.run();
         }));
         try {
             requireWellFormed(head);
-            endpoint = routes.find(head);
+            endpoint = routes.find(head, inSocketNanos);
             requireAtMost(HttpUtil.getContentLength(head, 0L));
         } catch (RuntimeException e) {
             endpoint = turnDown(e);

@@ -1,6 +1,7 @@
 package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
@@ -59,7 +60,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest head) {
-            arriving = new Arrival(head, routes, asker.thread(), () -> answerNext(context));
+            long inSocketNanos = Sockets.sinceReceivedNanos(context.channel());
+            arriving = new Arrival(head, inSocketNanos, routes, asker.thread(), () -> answerNext(context));
             arrivals.add(arriving);
         }
         if (part instanceof HttpContent piece && arriving != null) {

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ public final class Routes {
     private final Liveness liveness;
     private final @Nullable BrowserGuard guard;
 
-    private record Route(Set<HttpMethod> methods, Function<HttpRequest, Endpoint> endpoint) {}
+    private record Route(Set<HttpMethod> methods, BiFunction<HttpRequest, Receipt, Endpoint> endpoint) {}
 
     /** {@code host} is the name that the server gives its clients. */
     public Routes(
@@ -72,7 +72,7 @@ public final class Routes {
         guarded(
                 "/metrics",
                 READ,
-                _ -> new Endpoint(
+                (_, _) -> new Endpoint(
                         0,
                         (_, _) -> CompletableFuture.supplyAsync(
                                 () -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape()),
@@ -83,31 +83,33 @@ public final class Routes {
             guarded(
                     "/v1/" + name,
                     POST,
-                    pass -> acting(
+                    (pass, receipt) -> acting(
                             PortRoutes.BODY_BYTES,
-                            receipt -> (body, asker) -> ports.call(name, body, pass, receipt, asker)));
+                            receipt,
+                            (body, asker) -> ports.call(name, body, pass, receipt, asker)));
         }
         for (String name : admin.methods()) {
             Set<HttpMethod> methods = name.equals("status") ? Set.of(HttpMethod.GET, HttpMethod.POST) : POST;
             guarded(
                     "/v1/" + name,
                     methods,
-                    pass -> acting(
+                    (pass, receipt) -> acting(
                             name.equals("deploy") ? AdminApi.REQUEST_BYTES : SMALL_BODY_BYTES,
-                            receipt -> (body, _) -> admin.call(name, body, pass, "", receipt)
+                            receipt,
+                            (body, _) -> admin.call(name, body, pass, "", receipt)
                                     .thenApply(json -> Reply.json(200, json))));
         }
         guarded(
                 "/v1/trace",
                 POST,
-                pass -> new Endpoint(
+                (pass, _) -> new Endpoint(
                         SMALL_BODY_BYTES,
                         (body, _) -> CompletableFuture.completedFuture(
                                 new Reply.Steps(AdminJson.read(body, Trace.class), pass))));
     }
 
     /** Throws {@link dev.tidelock.server.api.ApiException} if the request is turned down. */
-    Endpoint find(HttpRequest request) {
+    Endpoint find(HttpRequest request, long inSocketNanos) {
         if (guard != null) {
             guard.check(request);
         }
@@ -121,13 +123,11 @@ public final class Routes {
             throw Failure.WRONG_METHOD.because(
                     path + " takes " + (route.methods().contains(HttpMethod.POST) ? "POST" : "GET"));
         }
-        return route.endpoint().apply(request);
+        return route.endpoint().apply(request, liveness.receipt(inSocketNanos));
     }
 
     /** A request that lay unread may have been given up, so the close that would follow it is read first. */
-    private Endpoint acting(int bodyBytes, Function<Receipt, Endpoint.Handler> handlers) {
-        Receipt receipt = liveness.receipt();
-        Endpoint.Handler handler = handlers.apply(receipt);
+    private static Endpoint acting(int bodyBytes, Receipt receipt, Endpoint.Handler handler) {
         if (!receipt.mayBeLate()) {
             return new Endpoint(bodyBytes, handler);
         }
@@ -139,15 +139,15 @@ public final class Routes {
     }
 
     private void open(String path, Supplier<Reply> reply) {
-        routes.put(path, new Route(READ, _ -> Endpoint.answering(reply.get())));
+        routes.put(path, new Route(READ, (_, _) -> Endpoint.answering(reply.get())));
     }
 
-    private void guarded(String path, Set<HttpMethod> methods, Function<Pass, Endpoint> endpoint) {
+    private void guarded(String path, Set<HttpMethod> methods, BiFunction<Pass, Receipt, Endpoint> endpoint) {
         routes.put(
                 path,
                 new Route(
                         methods,
-                        request -> endpoint.apply(
-                                gatekeeper.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)))));
+                        (request, receipt) -> endpoint.apply(
+                                gatekeeper.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)), receipt)));
     }
 }
