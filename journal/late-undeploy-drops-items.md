@@ -16,5 +16,5 @@ This covers `deploy`, `undeploy`, `move`, `drain`, `remove` and `balancer`.
 
 **Test.** `ChangesTest`.
 
-**What stays.** A call over HTTP, or from an older client, that the network holds before any server sees it is the same as a new one. `recover` does not
-go through the catalog, and has no id.
+**What stays.** A call over HTTP, or from an older client, that [the network holds](network-holds-request.md) is the same as a new one.
+The 0.5 s, and a guess across failovers, left [a window](held-undeploy-after-catalog-failover.md) that has been closed since.

@@ -15,7 +15,6 @@ resume, or a failover just after one, may get 503 and need a repeat.
 
 **Test.** `GenerationsTest.aSingleRequestIsJudgedByItsAgeUnlessItShowsTheGeneration`, `ForwardingTest.aRequestThatMayHaveBeenAcceptedStaysInItsGeneration`.
 
-**What stays.** A plain HTTP request carries no generation. If the network holds it before any server sees it, it is the same as a new one. And no clock
-spans leaders: a request that no leader has yet accepted passes for newer than a resume if it came less than 10 s before the port's next failover or move.
+**What stays.** A plain HTTP request carries no generation. If the network holds it before any server sees it, it is the same as a new one. See [that page](network-holds-request.md).
 
 **Set aside.** Taking every inherited generation for new, which would answer 503 to ordinary requests that wait out a failover.

@@ -1,0 +1,32 @@
+"""A put that the network has held does nothing after its client has been erased (B2).
+
+A relay holds back an HTTP put. Its client repeats it at another server, and erases its name. Then the relay
+passes it on. The item must arrive once. With `--control` it never does.
+"""
+
+import json
+import socket
+from urllib.parse import urlsplit
+
+from cluster import QUEUE, Cluster, Verdict, options, run
+
+
+def case() -> Verdict:
+    args = options(control=False)
+    with Cluster() as cluster:
+        cluster.deploy("queue", QUEUE)
+        name = {"port": "queue/in", "client": "crane"}
+        body = json.dumps({**name, "seq": 1, "value": 7})
+        head = f"POST /v1/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
+        cluster.put("queue/in", "crane", 1, 7, 1).check()
+        cluster.call("forget", name, 1).check()
+        if not args.control:
+            server = urlsplit(cluster.servers[0].http)
+            with socket.create_connection((server.hostname, server.port or 80), timeout=30) as relay:
+                relay.sendall((head + body).encode())
+                relay.recv(1)
+        items, _ = cluster.drain("queue/out", 1, 3)
+        return len(items) == 1, f"one put gave {len(items)} items"
+
+
+run(case)
