@@ -13,7 +13,7 @@ keeps its generation in a tombstone, of which a port has the latest 1,024.
 
 **Cost.** Record format 4, and a field in `open` and `opened`. Up to about 100 KB for a port with many passing clients, which the shard's budget does not count.
 
-**Test.** `GenerationsTest`; `Ghost` in the simulator, with the planted bug `admit-replaced-session`; and
+**Test.** `GenerationsTest`; `spec/sessions.pml`; `Ghost` in the simulator, with the planted bug `admit-replaced-session`; and
 `test_a_hung_session_that_was_replaced_during_a_failover_stays_ended` for the three clients.
 
 **What stays.** A client of 0.2.0 or 0.1.0 shows no generation. Its reconnect is byte for byte the opening of a session that shares the name on purpose,
