@@ -10,7 +10,7 @@
 start, a stop, a new segment and before any cut. A log that ends before it is damaged. A mark inside the segment was rejected: it goes with the file,
 and with the sector that holds the last item.
 
-**Cost.** One write without an fsync for each batch. Folders of 0.2.0 get the file at their first start. After a power cut it can lag by the system's
-write-back time. A folder that is copied file by file while its server runs can now count as damaged.
+**Cost.** One write for each batch, and on a lone copy a second fsync. The first version had none, and so could lag by 30 s after a power cut. Folders of 0.2.0
+get the file at their first start. A folder that is copied file by file while its server runs can now count as damaged.
 
-**Tests.** `DamageTest.aFlippedBitInTheLastWrite…` (two). `LogTest`'s torn tails now put back the outline from before the write, as a crash leaves it.
+**Tests.** `DamageTest.aFlippedBitInTheLastWrite…` (two), `BadDiskTest.theOnlyCopyNoticesDamageToItsLastWriteAfterAPowerCut`. `LogTest`'s torn tails now put back the outline from before the write, as a crash leaves it.

@@ -4,6 +4,8 @@ import static dev.tidelock.net.Await.PATIENCE;
 import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.FakeDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +79,27 @@ class BadDiskTest extends ClusterTest {
         damage(leader, ending);
         cluster.start(behind);
         cluster.assertAllAgree();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void theOnlyCopyNoticesDamageToItsLastWriteAfterAPowerCut(int seed) throws IOException {
+        var disk = new FakeDisk(seed, 4096);
+        cluster.disks.put("a", disk);
+        cluster.start("a", List.of("a"));
+        cluster.commit(1, 100);
+        cluster.commit(1, 100);
+        disk.inject(_ -> FakeDisk.Fault.DEAD);
+        cluster.kill("a");
+        disk.losePower();
+        Path segment = disk.list(cluster.folder("a").resolve("data/log")).getFirst();
+        try (Disk.File file = disk.openToRead(segment)) {
+            disk.flipBit(segment, (int) file.size() - 1);
+        }
+
+        Group group = cluster.start("a", List.of("a")).group();
+
+        eventually(() -> assertThat(group.status().waitingFor()).startsWith("an operator"));
     }
 
     @Test

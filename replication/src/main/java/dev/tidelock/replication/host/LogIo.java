@@ -23,6 +23,9 @@ final class LogIo {
     private final Queue<Write> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean batchDue = new AtomicBoolean();
 
+    /** Whether no other copy could say that the end of this log is missing. */
+    private volatile boolean lone;
+
     LogIo(Run run) {
         this.run = run;
         log = run.storage.log();
@@ -30,6 +33,7 @@ final class LogIo {
     }
 
     void write(Write write) {
+        lone = run.raft.members().all().size() == 1;
         waiting.add(write);
         if (batchDue.compareAndSet(false, true)) {
             run.setting.loop.atEndOfCycle(() -> run.offLoop(run.setting.writer, this::writeBatch));
@@ -82,6 +86,9 @@ final class LogIo {
                 log.keepBefore(entries.getFirst().index());
             }
             log.append(entries);
+            if (lone) {
+                log.seal();
+            }
             entries.clear();
         }
     }

@@ -124,6 +124,11 @@ public final class Log implements Closeable {
         });
     }
 
+    /** With a second fsync, makes sure that damage to the last entries cannot pass for a torn write after a power cut. */
+    public void seal() throws IOException {
+        fuse.guard(outline::sync);
+    }
+
     private Segment startSegment() throws IOException {
         boolean reuse = obsoleteSegments() > 0;
         Path path = reuse ? detach(segments.firstEntry().getValue()) : unusedPath();

@@ -56,13 +56,17 @@ final class Outline implements Closeable {
         Blocks.write(file, 0, END_MAGIC, ByteBuffer.allocate(Long.BYTES).putLong(0, savedIndex));
     }
 
+    void sync() throws IOException {
+        file.sync();
+    }
+
     /** Durable on return. */
     void save(long savedIndex, Collection<Segment> segments) throws IOException {
         ByteBuffer heads = ByteBuffer.allocate(HEAD_BYTES * segments.size());
         segments.forEach(segment -> heads.putLong(segment.salt()).putLong(segment.headIndex()));
         noteEnd(savedIndex);
         Blocks.write(file, HEADS_AT, HEADS_MAGIC, heads.flip());
-        file.sync();
+        sync();
     }
 
     @Override
