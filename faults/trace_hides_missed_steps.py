@@ -3,7 +3,7 @@
 
 One writer puts about 200 items a second, far below the trace's limit, while the connector is moved. Each acknowledged
 put must be shown or counted. `--event change` redeploys it, `--event pause` pauses the server that serves the trace,
-and `--event none` is the control.
+`--event kill` kills the connector's leader, and `--event none` is the control.
 """
 
 import json
@@ -15,11 +15,12 @@ from cluster import Cluster, Json, Verdict, background, options, require, run, s
 
 
 def case() -> Verdict:
-    event = options(event=("move", "change", "pause", "none")).event
+    event = options(event=("move", "change", "pause", "kill", "none")).event
     with Cluster(faults=event == "pause") as cluster:
         cluster.deploy("q", "(in, out) { fifo<100000>(in, out) }")
         home = cluster.leader("q")
         via = (home + 1) % 3
+        entry = via if event == "kill" else home
         link = HTTPConnection(urlsplit(cluster.servers[via].http).netloc)
         link.request("POST", "/v1/trace", json.dumps({"connector": "q"}))
         stream = link.getresponse()
@@ -32,17 +33,19 @@ def case() -> Verdict:
             seq = 0
             while not stop:
                 seq += 1
-                require(until(lambda: cluster.put("q/in", "w", seq, seq, home, done=seq - 1).ok, 30), "no put")
+                require(until(lambda: cluster.put("q/in", "w", seq, seq, entry, done=seq - 1).ok, 30), "no put")
                 time.sleep(0.002)
             return seq
 
         writer = background(write)
-        for turn in range(1, 2 if event == "pause" else 7):
+        for turn in range(1, 2 if event in ("pause", "kill") else 7):
             time.sleep(1)
             if event == "move":
                 cluster.call("move", {"connector": "q", "to": cluster.servers[(home + turn) % 3].id}).check()
             elif event == "change":
                 cluster.try_deploy("q", f"(in, out) {{ fifo<{100000 + turn}>(in, out) }}", "--yes").check()
+            elif event == "kill":
+                cluster.fail("kill", home)
             elif event == "pause":
                 cluster.fail("pause", via)
                 time.sleep(7)

@@ -23,10 +23,21 @@ then b could never go on with c after a's death. So one of "two copies serve", "
 Each held the other's promise in memory. The witness still has both, but its word is not enough: either copy may have been freed by its partner alone, or have started since without the witness hearing of it
 (`BOTH_VOUCH` in the model). `status` names the server that the shard waits for.
 
-Three ways were worked through, and none was built:
+**If one crashes after the other, no design serves in every case.** c is silent, a dies, and b notices. Take two histories:
+
+1. The witness is cut off, and c returns. b and c are intact, have never stopped, and must serve. They confirm an item. c falls silent again, b's disk is put back to a
+   backup from before c's return, and a and b start, with the witness in reach.
+2. b crashes, and a and b start.
+
+a, b and the witness have the same disks and memories in both. If they serve in the second, they lose the item in the first, with one old disk. So b either gives up its
+promise when a dies, and the second history waits for c, or keeps it, and the first waits for the witness. `WITNESSED` and `HOLDER_FREES` in the model fail if either wait is
+taken out. b gives it up, so that two running copies never refuse each other. The script is the second history: it kills b once a has gone.
+
+**If both crash within the time that it takes to notice**, the first history does not arise, since a witness is placed so as not to fail with a partner. Three ways to use that
+were worked through, and none was built:
 
 | Way | Why not |
 |---|---|
 | Only the witness can free a copy | A dead witness would then block the third copy's return, and every replacement. |
 | The partner's term or log marks a release | A start that the partner answers after its own restart leaves no mark, unless every start begins a term. |
-| The partner saves the promises that it holds | This can be safe, since only one disk of three may be old. It needs a stored format, and a rule for when a restored disk's saved promises stop counting, which the model cannot yet express: it has no disk for the partner. |
+| The partner saves the promises that it holds | This can be safe, since only one disk of three may be old. A release would have to be saved before it is confirmed, and a saved promise would count only until its holder hears a leader. But a partner whose disk has failed could then free nobody, and two old disks, which now wait for the third, could lose items. That costs more than the case is worth. |

@@ -12,7 +12,7 @@ gaps in the numbers, and asks a part's former server for the rest.
 
 **Cost.** Each poll takes a task on the shard's thread.
 
-**Not fixed.** If a leader dies, its steps since the last poll, normally 50 ms of them, are neither shown nor counted. Nor are those of a part
+**Not fixed** (`--event kill`). If a leader dies, its steps since the last poll, normally 50 ms of them, are neither shown nor counted. Nor are those of a part
 that comes and goes between two polls. Counting them needs a count in the log. A field that only marks the gap would stop the `trace` command of earlier releases, which rejects unknown fields.
 
 **Test.** `AdminTest.traceShowsOrCountsEveryStepThroughMovesAndChanges`.
