@@ -18,8 +18,8 @@ import picocli.CommandLine.Option;
         },
         description = RecoverCommand.RISK)
 final class RecoverCommand implements Callable<Integer> {
-    static final String RISK = "The shard goes on from one copy alone. Steps that only the other two copies saved are"
-            + " forgotten, so acknowledged items may be lost or delivered again. If either of those copies can come"
+    static final String RISK = "The shard goes on from the copies that answer. Steps that only the others saved are"
+            + " forgotten, so acknowledged items may be lost or delivered again. If one of those can come"
             + " back with its disk, start it instead.";
 
     @Option(names = "--shard", required = true, paramLabel = "N", description = "The shard; 0 is the catalog.")

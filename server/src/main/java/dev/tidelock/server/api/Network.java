@@ -16,6 +16,7 @@ public final class Network implements AutoCloseable {
     private final EventLoopGroup threads;
     private final ImmutableList<EventExecutor> each;
     private final Liveness liveness;
+    private final Connections connections = new Connections(Connections::limitOfProcess);
 
     public Network(ServerLoop loop) {
         this.loop = loop;
@@ -30,6 +31,10 @@ public final class Network implements AutoCloseable {
 
     public Liveness liveness() {
         return liveness;
+    }
+
+    public Connections connections() {
+        return connections;
     }
 
     /** Always the same thread for the same key. */

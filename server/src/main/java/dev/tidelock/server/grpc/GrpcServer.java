@@ -97,7 +97,7 @@ public final class GrpcServer implements Closeable {
                 .workerEventLoopGroup(network.threads())
                 .channelFactory(() -> {
                     ServerChannel listening = new ReflectiveChannelFactory<>(network.channelType()).newChannel();
-                    listening.pipeline().addLast(roundTrips, buffers);
+                    listening.pipeline().addLast(network.connections(), roundTrips, buffers);
                     return listening;
                 })
                 .directExecutor()

@@ -6,6 +6,7 @@ import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Asker;
+import dev.tidelock.server.api.Connections;
 import dev.tidelock.server.metrics.Metrics;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -40,6 +41,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'";
 
+    private final Connections connections;
     private final Routes routes;
     private final Asker asker;
     private final AdminApi admin;
@@ -50,11 +52,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable CompletableFuture<? extends Reply> answering;
     private @Nullable TraceFeed feed;
 
-    HttpConnection(Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
+    HttpConnection(Connections connections, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
+        this.connections = connections;
         this.routes = routes;
         this.asker = asker;
         this.admin = admin;
         this.metrics = metrics;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        connections.setIdle(context.channel(), true);
     }
 
     @Override
@@ -63,6 +71,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             long inSocketNanos = Sockets.sinceReceivedNanos(context.channel());
             arriving = new Arrival(head, inSocketNanos, routes, asker.thread(), () -> answerNext(context));
             arrivals.add(arriving);
+            connections.setIdle(context.channel(), false);
         }
         if (part instanceof HttpContent piece && arriving != null) {
             arriving.add(piece);
@@ -120,6 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             asker.room().release();
             if (write.isSuccess()) {
                 answering = null;
+                connections.setIdle(context.channel(), arrivals.isEmpty());
                 answerNext(context);
             } else {
                 var _ = context.close();
@@ -159,7 +169,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && answering == null) {
+        if (answering == null
+                && (event instanceof IdleStateEvent || (event == Connections.CROWDED && arrivals.isEmpty()))) {
             var _ = context.close();
         }
     }

@@ -51,6 +51,7 @@ public final class HttpServer implements Closeable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(network.threads())
                 .channel(network.channelType())
+                .handler(network.connections())
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -72,7 +73,7 @@ public final class HttpServer implements Closeable {
                                         new HttpServerExpectContinueHandler(),
                                         new HttpServerKeepAliveHandler(),
                                         new ChunkedWriteHandler(),
-                                        new HttpConnection(routes, asker, admin, metrics));
+                                        new HttpConnection(network.connections(), routes, asker, admin, metrics));
                     }
                 })
                 .bind(address)
