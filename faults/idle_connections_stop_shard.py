@@ -28,7 +28,7 @@ def case() -> Verdict:
             if not put.ok:
                 say(put)
                 return False, f"put {seq} of {PUTS} failed"
-        return True, f"all {PUTS} puts completed"
+    return True, f"all {PUTS} puts completed"
 
 
 run(case)

@@ -71,6 +71,7 @@ final class RuleSolver {
             return Optional.empty();
         }
         defineUnknowns();
+        keepCellsThatAreOnlyRead();
         // An output that no equation defines carries JSON null, as from a spout.
         for (String port : automaton.outputs) {
             if (fires.getOrDefault(port, false) && !outputs.containsKey(port) && isUnconstrained(port)) {
@@ -177,6 +178,25 @@ final class RuleSolver {
     private void defineUnknowns() {
         while (conjuncts.removeIf(conjunct -> isEquality(conjunct) && defines((EquationContext) conjunct.fact()))) {
             automaton.budget.spend(conjuncts.size(), rule);
+        }
+    }
+
+    /** In {@code b = $m'}, with nothing else to define either, the equation is the output's, and the cell has none. */
+    private void keepCellsThatAreOnlyRead() {
+        List<EquationContext> equations = conjuncts.stream()
+                .filter(RuleSolver::isEquality)
+                .map(conjunct -> (EquationContext) conjunct.fact())
+                .toList();
+        for (EquationContext equation : equations) {
+            automaton.budget.spend(equations.size(), rule);
+            if (bare(equation.item(1)) instanceof CellContext cell
+                    && isUnknown(cell)
+                    && isUnknown(bare(equation.item(0)))
+                    && equations.stream()
+                            .noneMatch(other -> bare(other.item(0)).getText().equals(cell.getText()))) {
+                updates.put(index(cell), new Term.Memory(index(cell)));
+                defineUnknowns();
+            }
         }
     }
 

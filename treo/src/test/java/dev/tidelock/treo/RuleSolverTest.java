@@ -51,6 +51,12 @@ class RuleSolverTest {
     }
 
     @Test
+    void aCellThatAnEquationOnlyReadsKeepsItsContent() {
+        assertThat(only("{a, b} b = $m'")).isEqualTo(only("{a, b} b = $m"));
+        assertThat(only("{a, b} $m' = b").updates()).containsExactly(new Assignment(0, new Term.Constant(Value.NULL)));
+    }
+
+    @Test
     void aSecondEquationForAnOutputIsAGuard() {
         assertThat(only("{a, b} b = a, b = k").guards())
                 .containsExactly(new Guard.Equal(A, new Term.Constant(Value.json("7"))));
