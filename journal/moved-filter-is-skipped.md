@@ -30,5 +30,4 @@ compares what each reader gets with what the old and the new connector would giv
 
 ## What is left, and what was set aside
 
-Each change is judged alone. An operator who adds a filter before a buffer, and in a second change removes the one behind it, still lets the
-held items skip both (`faults/two_changes_skip_filter.py`, expected to fail).
+This judged each change alone. [Two changes](two-changes-skip-filter.md) could still do what one could not.

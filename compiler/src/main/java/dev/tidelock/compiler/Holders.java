@@ -10,6 +10,8 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,10 +22,12 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,6 +59,11 @@ final class Holders {
 
     private final BitSet prefilled = new BitSet();
     private final BitSet spouts = new BitSet();
+
+    /** The channels that make the contents of their cells from earlier ones. */
+    private final BitSet remembering = new BitSet();
+
+    private final Map<String, Integer> readers = new HashMap<>();
     private final Circuits circuits;
 
     Holders(Connector connector, Plan plan, Set<String> commonPorts) {
@@ -75,6 +84,39 @@ final class Holders {
         return within(graph.reach(sources.stream().map(Profile::vertex).toList(), Direction.DOWN));
     }
 
+    /** The holders into which the contents of these can get once they have left them. */
+    List<Profile> beyond(Collection<Profile> sources) {
+        List<Integer> starts = new ArrayList<>();
+        for (Profile source : sources) {
+            graph.edges(source.vertex(), Direction.DOWN).forEach(edge -> starts.add(edge.to()));
+            if (remembering.get(source.vertex())) {
+                starts.add(source.vertex());
+            }
+        }
+        return within(graph.reach(starts, Direction.DOWN));
+    }
+
+    /** These holders, and all that are upstream or downstream of them. */
+    List<Profile> inLineWith(Collection<Profile> chosen) {
+        return around(chosen.stream().map(Profile::vertex).toList());
+    }
+
+    /** The holders whose items can reach one of these take ports. */
+    List<Profile> feeding(Set<String> names) {
+        return within(graph.reach(
+                names.stream().map(readers::get).filter(Objects::nonNull).toList(), Direction.UP));
+    }
+
+    /** The take ports that the other connector lacks, or may keep from the items of a port that reaches them here. */
+    List<String> readersWithFewerWritersIn(Holders other) {
+        return readers.keySet().stream()
+                .filter(name -> {
+                    PortSet puts = writers.getOrDefault(Hashes.of(name), PortSet.NONE);
+                    return puts.exceeds(other.writers.getOrDefault(Hashes.of(name), PortSet.NONE));
+                })
+                .toList();
+    }
+
     /** The holders whose items have met the tokens of the chosen circuits, or will. */
     List<Profile> steeredBy(IntPredicate chosen) {
         List<Integer> met = IntStream.range(0, graph.size())
@@ -82,8 +124,12 @@ final class Holders {
                 .boxed()
                 .flatMap(vertex -> circuits.steered(vertex).stream())
                 .toList();
-        BitSet reached = graph.reach(met, Direction.DOWN);
-        reached.or(graph.reach(met, Direction.UP));
+        return around(met);
+    }
+
+    private List<Profile> around(List<Integer> vertices) {
+        BitSet reached = graph.reach(vertices, Direction.DOWN);
+        reached.or(graph.reach(vertices, Direction.UP));
         return within(reached);
     }
 
@@ -114,6 +160,9 @@ final class Holders {
         int vertex = graph.add(Hashes.of(ANY_PORT, Hashes.of(port.name())));
         boolean put = port.operation() == Operation.PUT;
         graph.connect(put ? vertex : port.node(), put ? port.node() : vertex, 0);
+        if (!put) {
+            readers.put(port.name(), vertex);
+        }
         ports.put(vertex, PortSet.of(port.name(), common));
         namedPorts.put(vertex, PortSet.of(port.name(), true));
     }
@@ -127,7 +176,7 @@ final class Holders {
                 .forEach(end -> {
                     if (end.node() == End.NO_NODE) {
                         Slot slot = new Slot(end.name(), Integer.MAX_VALUE, 0);
-                        deadLetters.add(new Holder(End.Kind.POP, end.name(), List.of(slot)));
+                        deadLetters.add(new Holder(End.Kind.POP, end.name(), List.of(slot), false));
                     } else {
                         firstNodes.add(StateNames.firstNode(end.name()));
                     }
@@ -154,7 +203,8 @@ final class Holders {
             long tokens = initial.stream()
                     .mapToLong(token -> Hashes.of(token.toString()))
                     .sum();
-            found.add(new Found(new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers), "", vertex, tokens));
+            found.add(new Found(
+                    new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers, false), "", vertex, tokens));
         }
     }
 
@@ -180,11 +230,29 @@ final class Holders {
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
             prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));
-            for (Primitive.Cell cell : rules.cells()) {
+            remembering.set(vertex, updates(rules).anyMatch(update -> readsCell(update.term())));
+            Set<Integer> emptied = updates(rules)
+                    .filter(update -> update.term() instanceof Term.Empty)
+                    .map(Rule.Assignment::target)
+                    .collect(Collectors.toSet());
+            for (int index = 0; index < rules.cells().size(); index++) {
+                Primitive.Cell cell = rules.cells().get(index);
                 Slot slot = new Slot(names.cell(channel, cell), 1, cell.initial() == null ? 0 : 1);
-                found.add(new Found(new Holder(End.Kind.CELL, slot.name(), List.of(slot)), cell.name(), vertex, 0));
+                Holder holder = new Holder(End.Kind.CELL, slot.name(), List.of(slot), !emptied.contains(index));
+                long token =
+                        cell.initial() == null ? 0 : Hashes.of(cell.initial().toString());
+                found.add(new Found(holder, cell.name(), vertex, token));
             }
         }
+    }
+
+    private static Stream<Rule.Assignment> updates(Primitive.Rules rules) {
+        return rules.rules().stream().flatMap(rule -> rule.updates().stream());
+    }
+
+    private static boolean readsCell(Term term) {
+        return term instanceof Term.Memory
+                || (term instanceof Term.Cel cel && cel.arguments().stream().anyMatch(Holders::readsCell));
     }
 
     private Circuits profile() {

@@ -16,7 +16,7 @@ import java.util.List;
  * @param treatment the expressions that its items have passed, and will
  * @param places where it is in a circuit of tokens, in each of {@link Circuits#VIEWS}; empty if no token comes to it
  * @param mainName its name if that has only nodes of the main component, and otherwise empty
- * @param tokens a sum of digests of the items with which a buffer starts
+ * @param tokens a sum of digests of the items with which it starts
  */
 record Profile(
         Succession.Holder holder,
@@ -39,9 +39,16 @@ record Profile(
     record Treatment(PortSet before, PortSet after) {
         /** Whether an item that is handed over ends as in the old connector, or as if it had been put to the new. */
         boolean goesOnIn(Treatment heir) {
-            return after.digest == heir.after.digest
-                    || before.digest == heir.before.digest
-                    || (!before.isEmpty() && !before.exceeds(heir.before));
+            return sameWayOut(heir) || sameWayIn(heir);
+        }
+
+        boolean sameWayOut(Treatment heir) {
+            return after.digest == heir.after.digest;
+        }
+
+        /** New routes do not count. */
+        boolean sameWayIn(Treatment heir) {
+            return before.digest == heir.before.digest || (!before.isEmpty() && !before.exceeds(heir.before));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,8 +28,9 @@ public final class Succession {
      *
      * @param kind {@code CELL} or {@code POP}
      * @param slots the cell or the buffers, the one that is read first leading
+     * @param register a cell that no rule empties, so that its content is a value and no token
      */
-    public record Holder(End.Kind kind, String name, List<Slot> slots) {
+    public record Holder(End.Kind kind, String name, List<Slot> slots, boolean register) {
         public long capacity() {
             return slots.stream().mapToLong(Slot::capacity).sum();
         }
@@ -36,6 +38,10 @@ public final class Succession {
         /** How many items it starts with. */
         public long initial() {
             return slots.stream().mapToLong(Slot::initial).sum();
+        }
+
+        public boolean startsWithTokens() {
+            return !register && initial() > 0;
         }
     }
 
@@ -48,13 +54,23 @@ public final class Succession {
      * @param remark whom the heir serves, or why there is none, as the end of a sentence about {@code before}
      * @param circuit the same for all holders among which the connector's own tokens go round
      * @param objection why items that went to the heir would end as in neither connector, as the end of a sentence
+     * @param sameWayIn whether an item that was put to the old connector could have come to the heir as it is
+     * @param sameWayOut whether the heir's items pass the same expressions to the same readers
+     * @param sameStart whether the heir starts with the same contents
      */
     public record Match(
             Holder before,
             @Nullable Holder heir,
             String remark,
             int circuit,
-            @Nullable String objection) {}
+            @Nullable String objection,
+            boolean sameWayIn,
+            boolean sameWayOut,
+            boolean sameStart) {
+        private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
+            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, true);
+        }
+    }
 
     private final Holders old;
     private final Holders next;
@@ -84,7 +100,10 @@ public final class Succession {
                     heir == null ? null : heir.holder(),
                     heir == null ? pairing.whyAlone(profile) : heir.takes().describe(ports),
                     profile.circuit() == NO_CIRCUIT ? NO_CIRCUIT : circuits.find(profile.circuit()),
-                    heir == null ? null : objection(profile, heir)));
+                    heir == null ? null : objection(profile, heir),
+                    heir != null && profile.treatment().sameWayIn(heir.treatment()),
+                    heir != null && profile.treatment().sameWayOut(heir.treatment()),
+                    heir != null && profile.tokens() == heir.tokens()));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
     }
@@ -103,28 +122,63 @@ public final class Succession {
         return reseeded.get(circuit);
     }
 
+    /** Whether the new connector has tokens where puts can reach, in a holder that takes over from none. */
+    public boolean addsTokensAmongItems() {
+        return next.profiles.stream()
+                .anyMatch(profile -> profile.circuit() == NO_CIRCUIT
+                        && pairing.partner(profile) == null
+                        && profile.holder().startsWithTokens());
+    }
+
     /** Whether the new connector may have something in the place of a holder that has no heir. */
     public static boolean isContested(Match match) {
         return match.heir() == null && !match.remark().equals(Pairing.GONE);
     }
 
     /** The old holders whose items have met the tokens of these circuits, or will. */
-    public List<Holder> steeredBy(Set<Integer> chosen) {
-        return old.steeredBy(circuit -> chosen.contains(circuits.find(circuit))).stream()
-                .map(Profile::holder)
-                .toList();
+    public Set<Holder> steeredBy(Set<Integer> chosen) {
+        return holders(old.steeredBy(circuit -> chosen.contains(circuits.find(circuit))));
+    }
+
+    /** The old holders into which the contents of the chosen ones can get once they have left them. */
+    public Set<Holder> beyond(Predicate<Holder> chosen) {
+        return holders(old.beyond(oldProfiles(chosen)));
+    }
+
+    /** The chosen old holders, and all that are upstream or downstream of them. */
+    public Set<Holder> inLineWith(Predicate<Holder> chosen) {
+        return holders(old.inLineWith(oldProfiles(chosen)));
+    }
+
+    /** The new holders whose items can reach one of these take ports. */
+    public Set<Holder> heirsThatFeed(Set<String> readers) {
+        return holders(next.feeding(readers));
+    }
+
+    /** The take ports that go, or that the items of some put port may reach no longer. */
+    public List<String> readersThatLoseWriters() {
+        return old.readersWithFewerWritersIn(next);
     }
 
     /** The new buffers and cells that no put can reach, but the contents of the chosen old holders can. */
     public List<String> stranded(Predicate<Holder> chosen) {
-        List<Profile> heirs = old.profiles.stream()
-                .filter(profile -> chosen.test(profile.holder()))
+        List<Profile> heirs = oldProfiles(chosen).stream()
                 .map(pairing::partner)
                 .filter(Objects::nonNull)
                 .toList();
         return slotNames(next.downstreamOf(heirs).stream()
                 .filter(profile -> profile.circuit() != NO_CIRCUIT)
                 .toList());
+    }
+
+    private List<Profile> oldProfiles(Predicate<Holder> chosen) {
+        return old.profiles.stream()
+                .filter(profile -> chosen.test(profile.holder()))
+                .toList();
+    }
+
+    private static Set<Holder> holders(List<Profile> profiles) {
+        return profiles.stream().map(Profile::holder).collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     private @Nullable String objection(Profile profile, Profile heir) {
@@ -141,7 +195,7 @@ public final class Succession {
         Map<Integer, Long> gains = new HashMap<>();
         for (Profile profile : old.profiles) {
             Profile heir = pairing.partner(profile);
-            if (profile.circuit() != NO_CIRCUIT) {
+            if (profile.circuit() != NO_CIRCUIT && !profile.holder().register()) {
                 long gain = (heir == null ? 0 : heir.tokens()) - profile.tokens();
                 gains.merge(circuits.find(profile.circuit()), gain, Long::sum);
             }
@@ -171,13 +225,11 @@ public final class Succession {
             Holder holder = old.get(index);
             matches.add(
                     next.isEmpty()
-                            ? new Match(holder, null, Pairing.GONE, NO_CIRCUIT, null)
-                            : new Match(
+                            ? Match.ofDeadLetters(holder, null, Pairing.GONE)
+                            : Match.ofDeadLetters(
                                     holder,
                                     byName.getOrDefault(holder.name(), next.get(index % next.size())),
-                                    "for " + Connector.DEAD_LETTER,
-                                    NO_CIRCUIT,
-                                    null));
+                                    "for " + Connector.DEAD_LETTER));
         }
     }
 

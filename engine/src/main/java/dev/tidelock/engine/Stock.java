@@ -9,5 +9,7 @@ import dev.tidelock.model.End;
  * @param items acknowledged items that would be lost with it: a buffer's content, a port's kept takes, or a
  *     cell's content unless that is its initial one
  * @param bytes about what it takes of the heap, if it shares no value with another
+ * @param front for a buffer, the number of its oldest item, which is negative if the deployment began with it; for a
+ *     cell, a fingerprint of its content, which is 0 only if it is empty
  */
-public record Stock(End.Kind kind, String name, long items, long bytes) {}
+public record Stock(End.Kind kind, String name, long items, long bytes, long front) {}

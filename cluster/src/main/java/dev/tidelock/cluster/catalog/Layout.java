@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest of the connector and its placement rules
  * @param ports by name, in the connector's order
  * @param closedPorts those that run no more, and whose clients' outcomes a part keeps
- * @param stranded the buffers and cells that no put can reach, but acknowledged items that a change has kept can; null
- *     if a release before 0.3 deployed it
+ * @param lineage null if a release before 0.3 deployed it
  * @param keptAt the server to which an operator has moved the connector; the balancer leaves it there
  */
 public record Layout(
@@ -31,7 +30,7 @@ public record Layout(
         Map<String, ClosedPort> closedPorts,
         List<FragmentPlace> fragments,
         List<BufferPlace> buffers,
-        @Nullable List<String> stranded,
+        @Nullable Lineage lineage,
         @Nullable String keptAt) {
 
     public Layout {
@@ -118,15 +117,15 @@ public record Layout(
     }
 
     public Layout withKeptAt(@Nullable String server) {
-        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, stranded, server);
+        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, server);
     }
 
-    public Layout withStranded(List<String> holders) {
-        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, holders, keptAt);
+    public Layout withLineage(Lineage inherited) {
+        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, inherited, keptAt);
     }
 
     public Layout withClosedPorts(Map<String, ClosedPort> closed) {
-        return new Layout(id, digest, size, parts, ports, closed, fragments, buffers, stranded, keptAt);
+        return new Layout(id, digest, size, parts, ports, closed, fragments, buffers, lineage, keptAt);
     }
 
     /** Gives each part the ties that are listed under its origin. */
@@ -135,7 +134,7 @@ public record Layout(
                 .map(part -> new PartPlace(
                         part.shard(), part.load(), part.neighbours(), ties.get(part.origin()), part.travels()))
                 .toList();
-        return new Layout(id, digest, size, tied, ports, closedPorts, fragments, buffers, stranded, keptAt);
+        return new Layout(id, digest, size, tied, ports, closedPorts, fragments, buffers, lineage, keptAt);
     }
 
     /** This layout after the part on shard {@code from} has moved. */
@@ -172,7 +171,7 @@ public record Layout(
                                 place.apply(buffer.reader()),
                                 buffer.tokensOnly()))
                         .toList(),
-                stranded,
+                lineage,
                 keptAt);
     }
 
@@ -181,6 +180,6 @@ public record Layout(
         List<PartPlace> idle = parts.stream()
                 .map(part -> new PartPlace(part.shard(), 0, List.of(), null, null))
                 .toList();
-        return new Layout(id, digest, size, idle, Map.of(), closedPorts, List.of(), List.of(), List.of(), null);
+        return new Layout(id, digest, size, idle, Map.of(), closedPorts, List.of(), List.of(), Lineage.NONE, null);
     }
 }

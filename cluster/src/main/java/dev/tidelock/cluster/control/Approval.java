@@ -12,7 +12,7 @@ enum Approval {
 
     /** Of a layout that is replacing another. Each release left out what the next began to record. */
     static Approval of(Layout recorded) {
-        if (recorded.stranded() != null) {
+        if (recorded.lineage() != null) {
             return CURRENT;
         }
         return recorded.parts().getFirst().ties() == null ? BY_NAME : BY_SUCCESSOR;

@@ -1,8 +1,10 @@
 package dev.tidelock.cluster.control;
 
+import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.compiler.Succession;
 import dev.tidelock.compiler.Succession.Holder;
 import dev.tidelock.compiler.Succession.Match;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Decides, for each buffer and cell of a changed connector, whether its contents are kept, start afresh or forbid the change. */
@@ -22,28 +24,32 @@ final class Fates {
     final List<String> restarts = new ArrayList<>();
     final List<String> losses = new ArrayList<>();
 
-    /** The new buffers and cells to which acknowledged items can get, although no put can. */
-    final List<String> stranded;
+    final Lineage lineage;
 
-    /** Buffers that are to start with other tokens while all their old ones are out. */
-    private final List<Holder> lenders = new ArrayList<>();
+    /** The matches whose items go to their heirs. */
+    private final List<Match> carried = new ArrayList<>();
+
+    /** Empty holders among items, whose own tokens are out while the change gives them others or none. */
+    private final List<Match> lenders = new ArrayList<>();
 
     private final Succession succession;
-    private final ToLongFunction<Holder> counts;
+    private final Function<Holder, List<Stock>> stocks;
+    private final Pasts pasts;
     private final boolean approved;
 
     /** @param approved whether the change can no longer be refused, so that items go to any heir that has room */
-    Fates(Succession succession, ToLongFunction<Holder> counts, Set<String> strandedBefore, boolean approved) {
+    Fates(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, boolean approved) {
         this.approved = approved;
         this.succession = succession;
-        this.counts = counts;
+        this.stocks = stocks;
+        this.pasts = new Pasts(succession, past, stocks);
+        Set<String> stranded = Set.copyOf(past.stranded());
         Map<Integer, List<Match>> circuits = new TreeMap<>();
         Set<Holder> withItems = new HashSet<>();
         for (Match match : succession.matches()) {
             if (match.circuit() == Succession.NO_CIRCUIT
-                    || match.before().slots().stream().anyMatch(slot -> strandedBefore.contains(slot.name()))) {
-                judgeItems(match);
-                if (count(match) > 0) {
+                    || match.before().slots().stream().anyMatch(slot -> stranded.contains(slot.name()))) {
+                if (judgeItems(match)) {
                     withItems.add(match.before());
                 }
             } else {
@@ -51,10 +57,7 @@ final class Fates {
                         .add(match);
             }
         }
-        if (!withItems.isEmpty()) {
-            lenders.forEach(lender -> losses.add(
-                    "buffer " + lender.name() + " would start afresh, while held items may have its tokens"));
-        }
+        judgeLenders(withItems);
         Set<Integer> turnedBack = new HashSet<>();
         circuits.forEach((circuit, places) -> {
             if (judgeTokens(circuit, places) && !approved) {
@@ -62,45 +65,85 @@ final class Fates {
             }
         });
         succession.steeredBy(turnedBack).stream()
-                .filter(holder -> holder.kind() == End.Kind.POP && withItems.contains(holder))
+                .filter(holder -> !holder.register() && withItems.contains(holder))
                 .forEach(holder -> losses.add(holds(holder) + ", and a ring of tokens that steers "
-                        + (counts.applyAsLong(holder) == 1 ? "it" : "them") + " would start afresh"));
-        stranded = succession.stranded(withItems::contains);
+                        + (contents(holder) == 1 ? "it" : "them") + " would start afresh"));
+        lineage = pasts.next(
+                carried.stream()
+                        .filter(match -> withItems.contains(match.before()))
+                        .toList(),
+                succession.stranded(withItems::contains));
     }
 
-    private void judgeItems(Match match) {
+    /**
+     * Where puts can reach, a token may be an acknowledged item that looks like one.
+     *
+     * @return whether it holds items
+     */
+    private boolean judgeItems(Match match) {
+        Holder before = match.before();
         Holder heir = match.heir();
+        long count = approved || before.register() ? count(before) : contents(before);
         boolean reseeded = !approved
                 && heir != null
-                && heir.kind() == End.Kind.POP
-                && heir.initial() != match.before().initial();
-        if (count(match) == 0) {
-            if (heir != null && reseeded) {
-                restarts.add("buffer " + heir.name() + " starts afresh, with " + Inheritance.items(heir.initial()));
-                if (match.before().initial() > 0 && heir.initial() > 0) {
-                    lenders.add(heir);
-                }
-            } else if (heir != null) {
-                kept.add(match);
-            }
-            return;
+                && heir.initial() != before.initial()
+                && !(before.register() && contents(before) > 0);
+        if (count > 0) {
+            carry(match, reseeded);
+            return true;
         }
+        if (!approved && (reseeded || heir == null) && before.startsWithTokens()) {
+            lenders.add(match);
+        }
+        if (heir != null && reseeded) {
+            restart(heir);
+        } else if (heir != null) {
+            kept.add(match);
+        }
+        return false;
+    }
+
+    private void carry(Match match, boolean reseeded) {
+        Holder heir = match.heir();
         String holds = holds(match.before());
+        String objection = approved ? null : pasts.objection(match);
         if (heir == null) {
             losses.add(holds + ", and " + match.remark());
         } else if (!fits(match)) {
             losses.add(holds + ", more than its new capacity");
-        } else if (match.objection() != null && !approved) {
-            losses.add(holds + ", and " + match.objection());
+        } else if (objection != null) {
+            losses.add(holds + ", and " + objection);
         } else if (reseeded) {
             losses.add(holds + ", and would start with " + Inheritance.items(heir.initial()) + " in place of "
                     + match.before().initial());
         } else {
             boolean stays = heir.name().equals(match.before().name());
-            String verb = (stays ? "stay" : "move") + (count(match) == 1 ? "s" : "");
+            String verb = (stays ? "stay" : "move") + (contents(match.before()) == 1 ? "s" : "");
             destinations.add(holds + ", which " + verb + (stays ? "" : " to " + heir.name()) + ", " + match.remark());
             kept.add(match);
+            carried.add(match);
         }
+    }
+
+    /** Tokens that come back would be too many. That does not matter where none are to be left. */
+    private void judgeLenders(Set<Holder> withItems) {
+        Set<Holder> chosen = lenders.stream().map(Match::before).collect(Collectors.toSet());
+        Set<Holder> line = succession.inLineWith(chosen::contains);
+        boolean amongTokens = line.stream().anyMatch(withItems::contains)
+                && (succession.addsTokensAmongItems()
+                        || succession.matches().stream()
+                                .anyMatch(match -> line.contains(match.before()) && getsTokens(match)));
+        for (Match lender : lenders) {
+            if (getsTokens(lender) ? !withItems.isEmpty() : amongTokens) {
+                losses.add(name(lender.before()) + (lender.heir() == null ? " would go" : " would start afresh")
+                        + ", while held items may have its tokens");
+            }
+        }
+    }
+
+    private static boolean getsTokens(Match match) {
+        Holder heir = match.heir();
+        return heir != null && heir.startsWithTokens();
     }
 
     /**
@@ -113,31 +156,60 @@ final class Fates {
                 .collect(Collectors.partitioningBy(match -> match.before().kind() == End.Kind.CELL));
         List<Match> buffers = byCell.getOrDefault(false, List.of());
         List<Match> cells = byCell.getOrDefault(true, List.of());
-        if (buffers.isEmpty()
-                || (!succession.isReseeded(circuit) && buffers.stream().allMatch(this::fits))) {
+        List<Holder> ring = places.stream()
+                .map(Match::before)
+                .filter(holder -> !holder.register() && !(approved && holder.kind() == End.Kind.CELL))
+                .toList();
+        if (ring.isEmpty()
+                || (!succession.isReseeded(circuit) && buffers.stream().allMatch(this::fits))
+                || places.stream().allMatch(match -> match.heir() == null && !Succession.isContested(match))) {
             buffers.stream().filter(match -> match.heir() != null).forEach(kept::add);
-            cells.forEach(this::judgeItems);
+            cells.forEach(this::judgeCell);
             return false;
         }
-        if (places.stream().allMatch(match -> match.heir() == null && !Succession.isContested(match))) {
-            cells.forEach(this::judgeItems);
-            return false;
+        restarts.add("the ring of tokens with " + name(ring.getFirst()) + " starts afresh");
+        return places.stream().map(Match::before).anyMatch(holder -> contents(holder) != holder.initial())
+                || cells.stream().anyMatch(match -> count(match.before()) > 0);
+    }
+
+    /** Of a circuit that goes on. A register that is still as it started takes its new start. */
+    private void judgeCell(Match match) {
+        Holder heir = match.heir();
+        if (count(match.before()) > 0) {
+            carry(match, false);
+        } else if (heir != null && heir.register() && !match.sameStart() && !approved) {
+            restart(heir);
+        } else if (heir != null) {
+            kept.add(match);
         }
-        restarts.add(
-                "the ring of tokens with buffer " + buffers.getFirst().before().name() + " starts afresh");
-        return buffers.stream().anyMatch(match -> count(match) != match.before().initial())
-                || cells.stream().anyMatch(match -> count(match) > 0);
+    }
+
+    private void restart(Holder heir) {
+        restarts.add(name(heir) + " starts afresh, with " + Inheritance.items(heir.initial()));
     }
 
     private boolean fits(Match match) {
-        return count(match) <= (match.heir() == null ? 0 : match.heir().capacity());
+        return count(match.before()) <= (match.heir() == null ? 0 : match.heir().capacity());
     }
 
-    private long count(Match match) {
-        return counts.applyAsLong(match.before());
+    private long count(Holder holder) {
+        return stocks.apply(holder).stream().mapToLong(Stock::items).sum();
+    }
+
+    /** Unlike {@link #count}, it includes a cell's initial value. */
+    private long contents(Holder holder) {
+        return holder.kind() == End.Kind.CELL
+                ? stocks.apply(holder).stream()
+                        .filter(stock -> stock.front() != 0)
+                        .count()
+                : count(holder);
     }
 
     private String holds(Holder holder) {
-        return Inheritance.holds(holder.kind(), holder.name(), counts.applyAsLong(holder));
+        return Inheritance.holds(holder.kind(), holder.name(), contents(holder));
+    }
+
+    private static String name(Holder holder) {
+        return Inheritance.called(holder.kind(), holder.name());
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.shard.Orders.Consignment;
 import dev.tidelock.compiler.Succession;
 import dev.tidelock.compiler.Succession.Holder;
@@ -57,8 +58,8 @@ final class Inheritance {
     private final List<String> losses = new ArrayList<>();
     private final List<String> destinations = new ArrayList<>();
     private final List<String> restarts = new ArrayList<>();
-    private final List<String> stranded = new ArrayList<>();
     private final List<Found> closed = new ArrayList<>();
+    private Lineage lineage = Lineage.NONE;
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
@@ -73,7 +74,7 @@ final class Inheritance {
         } else if (before != null) {
             bequeath(
                     new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
-                    approval == Approval.CURRENT ? stranded(layout, before) : Set.of(),
+                    approval == Approval.CURRENT ? lineage(layout, before) : Lineage.NONE,
                     approval);
         }
         List<Found> left = List.copyOf(unassigned.values());
@@ -126,9 +127,9 @@ final class Inheritance {
         return restarts;
     }
 
-    /** For {@link Layout#stranded} of the new deployment. */
-    List<String> stranded() {
-        return stranded;
+    /** For {@link Layout#lineage} of the new deployment. */
+    Lineage lineage() {
+        return lineage;
     }
 
     /** For {@link Layout#closedPorts} of the new deployment. */
@@ -147,7 +148,8 @@ final class Inheritance {
         if (held.stream().map(Stock::name).noneMatch(unreached::contains)) {
             return held;
         }
-        Set<String> tokens = tokenBuffers(layout, stranded(layout, definition));
+        Set<String> tokens =
+                tokenBuffers(layout, Set.copyOf(lineage(layout, definition).stranded()));
         return held.stream().filter(stock -> !tokens.contains(stock.name())).toList();
     }
 
@@ -156,7 +158,11 @@ final class Inheritance {
     }
 
     static String holds(End.Kind kind, String name, long count) {
-        return (kind == End.Kind.CELL ? "cell " : "buffer ") + name + " holds " + items(count);
+        return called(kind, name) + " holds " + items(count);
+    }
+
+    static String called(End.Kind kind, String name) {
+        return (kind == End.Kind.CELL ? "cell " : "buffer ") + name;
     }
 
     private static Set<String> tokenBuffers(Layout layout, Set<String> stranded) {
@@ -167,12 +173,15 @@ final class Inheritance {
     }
 
     /** Where no record was kept, whatever the connector cannot have made itself has come from a port that is gone. */
-    private static Set<String> stranded(Layout layout, @Nullable Definition definition) {
-        List<String> recorded = layout.stranded();
+    private static Lineage lineage(Layout layout, @Nullable Definition definition) {
+        Lineage recorded = layout.lineage();
         if (recorded != null) {
-            return Set.copyOf(recorded);
+            return recorded;
         }
-        return definition == null ? Set.of() : Set.copyOf(Succession.unfed(definition.connector(), definition.plan()));
+        return definition == null
+                ? Lineage.NONE
+                : new Lineage(
+                        Succession.unfed(definition.connector(), definition.plan()), Map.of(), Map.of(), List.of());
     }
 
     private void addTargets(Part part) {
@@ -185,12 +194,12 @@ final class Inheritance {
         }
     }
 
-    private void bequeath(Succession succession, Set<String> strandedBefore, Approval approval) {
-        Fates fates = new Fates(succession, this::count, strandedBefore, approval == Approval.BY_SUCCESSOR);
+    private void bequeath(Succession succession, Lineage past, Approval approval) {
+        Fates fates = new Fates(succession, this::stocks, past, approval == Approval.BY_SUCCESSOR);
         losses.addAll(fates.losses);
         destinations.addAll(fates.destinations);
         restarts.addAll(fates.restarts);
-        stranded.addAll(fates.stranded);
+        lineage = fates.lineage;
         fates.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
         for (Match match : succession.matches()) {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
@@ -311,8 +320,8 @@ final class Inheritance {
         return requireNonNull(targets.get(new Layouts.EndName(kind, name)), name);
     }
 
-    private long count(Holder holder) {
-        return found(holder).stream().mapToLong(found -> found.stock().items()).sum();
+    private List<Stock> stocks(Holder holder) {
+        return found(holder).stream().map(Found::stock).toList();
     }
 
     private List<Found> found(Holder holder) {

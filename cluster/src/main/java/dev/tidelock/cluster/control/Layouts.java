@@ -5,6 +5,7 @@ import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.model.Buffer;
@@ -59,7 +60,7 @@ final class Layouts {
                 Map.of(),
                 fragments(connector, plan),
                 buffers(plan, ends),
-                List.of(),
+                Lineage.NONE,
                 null);
     }
 

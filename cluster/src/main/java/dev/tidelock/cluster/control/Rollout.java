@@ -188,7 +188,7 @@ final class Rollout {
             requireSafe(inheritance);
             requireRoom(inheritance, layout);
             rehearse(after);
-            return new Deployment(name, Stage.REPLACING, next.withStranded(inheritance.stranded()), layout);
+            return new Deployment(name, Stage.REPLACING, next.withLineage(inheritance.lineage()), layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
             requireDelivered(name, stocks, layout, writer.definition(layout.id()));

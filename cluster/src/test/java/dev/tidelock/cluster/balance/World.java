@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Layout.PartPlace;
+import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Traffic;
@@ -239,7 +240,7 @@ final class World {
                         Map.of(),
                         List.of(),
                         List.of(),
-                        List.of(),
+                        Lineage.NONE,
                         null));
         parts.forEach(
                 part -> roles.put(List.of(name, part.origin()), kind.parts().get(shards.indexOf(part.shard()))));

@@ -63,6 +63,15 @@ class CatalogMachineTest {
 
     private static Layout layout(long id) {
         return new Layout(
-                id, "", new Layout.Size(0, 0, 0), List.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(), null);
+                id,
+                "",
+                new Layout.Size(0, 0, 0),
+                List.of(),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                Lineage.NONE,
+                null);
     }
 }

@@ -31,7 +31,7 @@ public final class Catalogs {
                 Map.of(),
                 List.of(),
                 List.of(),
-                List.of(),
+                Lineage.NONE,
                 null);
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.compiler.Planner;
@@ -34,23 +35,37 @@ final class Bequest {
     /** By the name of each new buffer or cell that is sent anything, oldest first. */
     final Map<String, List<String>> contents = new TreeMap<>();
 
+    private final Definition after;
+
     Bequest(Definition before, Function<String, List<String>> items, Definition after) {
         this(before, items, after, Approval.CURRENT);
     }
 
     Bequest(Definition before, Function<String, List<String>> items, Definition after, Approval approval) {
+        this(before, Lineage.NONE, Map.of(), items, after, approval);
+    }
+
+    private Bequest(
+            Definition before,
+            Lineage lineage,
+            Map<String, List<String>> inherited,
+            Function<String, List<String>> items,
+            Definition after,
+            Approval approval) {
+        this.after = after;
         List<Found> stocks = new ArrayList<>();
         Map<String, Integer> shards = new HashMap<>();
         for (Part part : before.plan().parts()) {
             for (End end : ends(part)) {
                 if (end.kind() == End.Kind.POP || end.kind() == End.Kind.CELL) {
-                    int count = items.apply(end.name()).size();
-                    stocks.add(new Found(part.shard(), new Stock(end.kind(), end.name(), count, (long) count << 20)));
+                    stocks.add(new Found(
+                            part.shard(),
+                            stock(end, items.apply(end.name()), inherited.getOrDefault(end.name(), List.of()))));
                     shards.put(end.name(), part.shard());
                 }
             }
         }
-        inheritance = new Inheritance(stocks, Layouts.of(1, "", before), before, after, approval);
+        inheritance = new Inheritance(stocks, Layouts.of(1, "", before).withLineage(lineage), before, after, approval);
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);
@@ -59,6 +74,10 @@ final class Bequest {
                     assertThat(shards.get(move.name())).isEqualTo(consignment.source());
                     End end = ends.get(move.end());
                     assertThat(end.kind()).isEqualTo(move.kind());
+                    if (end.kind() == End.Kind.CELL) {
+                        contents.put(end.name(), items.apply(move.name()));
+                        continue;
+                    }
                     if (move.total() != Move.LATER) {
                         contents.put(end.name(), new ArrayList<>());
                         totals.put(end.name(), move.total());
@@ -70,6 +89,11 @@ final class Bequest {
             }
         }
         totals.forEach((name, total) -> assertThat(contents.get(name)).hasSize(total.intValue()));
+    }
+
+    /** The change that follows this one. */
+    Bequest then(Function<String, List<String>> items, Definition next) {
+        return new Bequest(after, inheritance.lineage(), contents, items, next, Approval.CURRENT);
     }
 
     /** Between two texts with no placement rules, where each named buffer or cell holds one item: its own name. */
@@ -100,6 +124,18 @@ final class Bequest {
         contents.forEach((place, items) ->
                 items.forEach(item -> assertThat(places.put(item, place)).isNull()));
         return places;
+    }
+
+    private static Stock stock(End end, List<String> items, List<String> inherited) {
+        long count = items.size();
+        long front = 0;
+        if (count > 0 && end.kind() == End.Kind.CELL) {
+            front = items.getFirst().hashCode() | 1;
+            count = items.getFirst().equals(String.valueOf(end.initial())) ? 0 : 1;
+        } else if (count > 0 && inherited.contains(items.getFirst())) {
+            front = -1;
+        }
+        return new Stock(end.kind(), end.name(), count, count << 20, front);
     }
 
     private static List<End> ends(Part part) {

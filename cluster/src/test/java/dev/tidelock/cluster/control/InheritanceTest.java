@@ -92,6 +92,21 @@ class InheritanceTest {
     }
 
     @Test
+    void norInTwoChangesUntilTheOldItemsHaveLeft() {
+        for (String holder : List.of("fifo<9>", "variable")) {
+            String row = "main(in, out) { %s(in, x) " + holder + "(x, y) %s(y, out) }";
+            String filter = "filter<\"value > 0\">";
+            Definition both = Bequest.define(row.formatted(filter, filter));
+            Definition last = Bequest.define(row.formatted(filter, "sync"));
+            Bequest first = new Bequest(Bequest.define(row.formatted("sync", filter)), atX("-1"), both);
+
+            assertRefused(first.then(atX("-1"), last), "from before a change");
+            assertRefused(first.then(atX("-1"), both).then(atX("-1"), last), "from before a change");
+            assertThat(first.then(atX("2"), last).places()).containsOnlyKeys("2");
+        }
+    }
+
+    @Test
     void norDoesOneThatChoosesARoutersOutput() {
         String choice = "xrouter(%1$s, %2$s, r) filter<\"value > 0\">(%1$s, yes) syncdrain(yes, %2$s) sync(r, rest)";
         String late = "main(in, out, rest) { sync(in, a) fifo1(a, b) sync(c, out) " + choice.formatted("b", "c") + " }";
@@ -116,6 +131,18 @@ class InheritanceTest {
 
         assertRefused(Bequest.of(before, behind, "in->m"), "would gain a reader");
         assertRefused(Bequest.of(behind, before, "in->m"), "would lose a reader");
+    }
+
+    @Test
+    void aReaderThatLeavesDoesNotComeBackBehindItemsThatItHasHad() {
+        String row = "main(in, a%s) { sync(in, x) fifo1(x, y) sync(y, a) %s }";
+        Bequest first = new Bequest(
+                Bequest.define(row.formatted(", b", "sync(in, b)")), atX("1"), Bequest.define(row.formatted("", "")));
+
+        assertRefused(first.then(atX("1"), Bequest.define(row.formatted(", b", "sync(y, b)"))), "the same items");
+        assertThat(first.then(atX("1"), Bequest.define(row.formatted(", c", "sync(y, c)")))
+                        .places())
+                .hasSize(1);
     }
 
     @Test
@@ -240,6 +267,10 @@ class InheritanceTest {
         assertThat(change.places())
                 .hasSize(30_000)
                 .allSatisfy((item, place) -> assertThat(place).isEqualTo(item));
+    }
+
+    private static Function<String, List<String>> atX(String item) {
+        return name -> name.startsWith("x->y") ? List.of(item) : List.of();
     }
 
     private static String feeds(String... tenants) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A row of stages from the port {@code in}, with branches to readers. An item is a list: its number, and then a mark for
@@ -52,7 +53,12 @@ record Pipelines(List<String> trunk, List<Branch> branches, boolean hidden) {
                 case 2 -> row.subList(place, Math.min(place + 1, row.size())).clear();
                 case 3 -> Collections.shuffle(row, random);
                 case 4 -> row.replaceAll(stage -> stage.replace("[1]", "[2]").replace("% 2", "% 3"));
-                case 5 -> next.add(random.nextInt(2), new Branch("z" + edits, random.nextInt(3), stages(random)));
+                case 5 ->
+                    Stream.of("y", "z", "w")
+                            .filter(name -> next.stream().noneMatch(other -> other.reader.equals(name)))
+                            .findFirst()
+                            .ifPresent(name ->
+                                    next.add(random.nextInt(2), new Branch(name, random.nextInt(3), stages(random))));
                 case 6 -> next.removeIf(other -> other.reader.equals("y"));
                 default ->
                     next.set(chosen, new Branch(branch.reader, branch.reader.equals("x") ? 0 : place, branch.stages));
@@ -99,9 +105,10 @@ record Pipelines(List<String> trunk, List<Branch> branches, boolean hidden) {
     }
 
     private static String stage(Random random) {
-        return switch (random.nextInt(3)) {
-            case 0 -> "fifo<" + (1 + random.nextInt(3)) + ">";
-            case 1 -> "transformer<\"value + [" + (1 + random.nextInt(3)) + "]\">";
+        return switch (random.nextInt(7)) {
+            case 0, 1 -> "fifo<" + (1 + random.nextInt(3)) + ">";
+            case 2 -> "syncfifo1";
+            case 3, 4 -> "transformer<\"value + [" + (1 + random.nextInt(3)) + "]\">";
             default -> "filter<\"int(value[0]) % " + (2 + random.nextInt(3)) + " != 0\">";
         };
     }

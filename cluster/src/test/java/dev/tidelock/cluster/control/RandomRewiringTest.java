@@ -5,73 +5,142 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * Random connectors are run by the reference semantics until they hold items, and then rewired at random. Unless the
- * change is refused, each reader must get of each item what the old connector or the new would have given it, in order.
- */
+/** Random connectors are run by the reference semantics, and changed at random several times while they hold items. */
 class RandomRewiringTest {
     private static final int SEEDS = Integer.getInteger("seeds", 500);
-    private static final int ITEMS = 10;
+    private static final int CHANGES = 4;
+    private static final List<Value> ITEMS =
+            IntStream.range(0, 10).mapToObj(id -> Value.json("[" + id + "]")).toList();
 
+    private static final List<String> PLACES = List.of("fifo1", "fifofull<0>", "syncfifo1", "syncfifo1full<0>");
+
+    /** In the first, permits go round. In the second, each item becomes a credit as it leaves. */
+    private static final List<String> RINGS = List.of(
+            "main(in, out) { %s syncdrain(in, p%d) fifo<9>(p%<d, h) sync(h, out) sync(h, p0) }",
+            "main(in, out) { %s syncdrain(in, p%d) fifo<9>(in, h) sync(h, out) sync(h, p0) }");
+
+    /** @param until the number of the first item that was put after this connector had gone */
+    private record Era(Map<String, List<String>> alone, int until) {}
+
+    /** Each reader gets of each item, in order, what one of the connectors since its put would have given it. */
     @Test
-    void heldItemsEndAsInTheOldConnectorOrTheNew() {
-        int carried = 0;
-        for (int seed = 0; seed < SEEDS; seed++) {
-            carried += change(seed) ? 1 : 0;
-        }
-
-        assertThat(carried).as("changes that kept items").isGreaterThan(SEEDS / 4);
+    void heldItemsEndAsInOneOfTheConnectors() {
+        assertThat(IntStream.range(0, SEEDS).filter(seed -> rewire(seed) > 1).count())
+                .as("series in which several changes kept items")
+                .isGreaterThan(SEEDS / 4);
     }
 
-    /** Whether it kept any items. */
-    private static boolean change(int seed) {
-        Random random = new Random(seed);
-        Pipelines before = Pipelines.random(random);
-        Pipelines after = before.edited(random);
-        Definition old = Bequest.define(before.text());
-        Definition next = Bequest.define(after.text());
-        List<Value> items = IntStream.range(0, ITEMS)
-                .mapToObj(id -> Value.json("[" + id + "]"))
-                .toList();
-        Reenactment run = new Reenactment(old, random);
-        int early = run.feed(items.subList(0, random.nextInt(5)), before.readers());
-        int put = early + run.feed(items.subList(early, early + 1 + random.nextInt(5)), Set.of());
-        Bequest change = new Bequest(old, run::contents, next);
-        if (!change.inheritance.losses().isEmpty()) {
-            return false;
-        }
+    @Test
+    void aRingHasTheTokensOfItsLatestConnector() {
+        assertThat(IntStream.range(0, SEEDS).map(RandomRewiringTest::reseed).sum())
+                .as("changes of the number")
+                .isGreaterThan(SEEDS / 4);
+    }
 
-        Reenactment rest = new Reenactment(next, random);
-        change.contents.forEach(rest::fill);
-        rest.feed(items.subList(put, ITEMS), after.readers());
-        Map<String, List<String>> asOld = alone(old, before, items);
-        Map<String, List<String>> asNew = alone(next, after, items);
-        String context = "seed " + seed + ":\n" + before.text() + "\n" + after.text() + "\n" + change.contents;
-        for (String reader : after.readers()) {
-            List<String> got = new ArrayList<>(run.taken.getOrDefault(reader, List.of()));
-            got.addAll(rest.taken.getOrDefault(reader, List.of()));
+    /** Returns how many changes kept items. */
+    private static int rewire(int seed) {
+        Random random = new Random(seed);
+        Pipelines now = Pipelines.random(random);
+        Career career = new Career(now.text(), random);
+        List<Era> eras = new ArrayList<>();
+        int put = career.run().feed(ITEMS.subList(0, random.nextInt(5)), now.readers());
+        int carried = 0;
+        for (int round = 0; round < CHANGES; round++) {
+            Set<String> readers = new HashSet<>(now.readers());
+            readers.removeIf(_ -> random.nextInt(5) > 0);
+            int more = round == 0 ? 1 + random.nextInt(5) : random.nextInt(2);
+            put += career.run().feed(ITEMS.subList(put, Math.min(put + more, ITEMS.size())), readers);
+            Pipelines next = now.edited(random);
+            Definition before = career.running();
+            Bequest change = career.change(next.text());
+            if (change != null) {
+                eras.add(new Era(alone(before, now), put));
+                now = next;
+                carried +=
+                        change.contents.values().stream().flatMap(List::stream).anyMatch(item -> item.startsWith("["))
+                                ? 1
+                                : 0;
+            }
+        }
+        career.run().feed(ITEMS.subList(put, ITEMS.size()), now.readers());
+        eras.add(new Era(alone(career.running(), now), ITEMS.size()));
+
+        for (String reader : now.readers()) {
+            String context = reader + " with seed " + seed + ":\n" + career;
+            List<String> got = career.taken(reader);
             assertThat(got.stream().map(RandomRewiringTest::id).toList())
                     .as(context)
                     .isSorted();
-            for (int id = 0; id < ITEMS; id++) {
-                List<String> oldWay = only(id, asOld.getOrDefault(reader, List.of()));
-                List<String> newWay = only(id, asNew.getOrDefault(reader, List.of()));
-                assertThat(only(id, got)).as(reader + " in " + context).isIn(id < put ? oldWay : newWay, newWay);
-            }
+            IntStream.range(0, ITEMS.size())
+                    .forEach(id -> assertThat(only(id, got))
+                            .as(context)
+                            .isIn(eras.stream()
+                                    .filter(era -> id < era.until())
+                                    .map(era -> only(id, era.alone().getOrDefault(reader, List.of())))
+                                    .toList()));
         }
-        return change.contents.values().stream().flatMap(List::stream).anyMatch(item -> item.startsWith("["));
+        return carried;
     }
 
-    private static Map<String, List<String>> alone(Definition definition, Pipelines pipelines, List<Value> items) {
+    /** Returns how many changes gave it another number of tokens. */
+    private static int reseed(int seed) {
+        Random random = new Random(seed);
+        String ring = RINGS.get(random.nextInt(RINGS.size()));
+        List<String> now = edited(edited(List.of(PLACES.get(1 + 2 * random.nextInt(2))), random), random);
+        Career career = new Career(text(ring, now), random);
+        int reseeded = 0;
+        for (int round = 0; round < CHANGES; round++) {
+            career.run().feed(ITEMS.subList(0, random.nextInt(4)), random.nextBoolean() ? Set.of("out") : Set.of());
+            List<String> next = edited(now, random);
+            Bequest change = career.change(text(ring, next));
+            if (change != null) {
+                reseeded += tokens(next) == tokens(now) ? 0 : 1;
+                now = next;
+            }
+        }
+        career.run().feed(List.of(), Set.of("out"));
+
+        assertThat(career.run().feed(ITEMS, Set.of()))
+                .as("seed " + seed + ":\n" + career)
+                .isEqualTo(tokens(now));
+        return reseeded;
+    }
+
+    private static List<String> edited(List<String> places, Random random) {
+        List<String> next = new ArrayList<>(places);
+        int place = random.nextInt(next.size());
+        switch (random.nextInt(4)) {
+            case 0 -> next.remove(place);
+            case 1 -> next.set(place, PLACES.get(random.nextInt(PLACES.size())));
+            default -> next.add(place + random.nextInt(2), PLACES.get(random.nextInt(PLACES.size())));
+        }
+        return tokens(next) == 0 ? places : next;
+    }
+
+    private static long tokens(List<String> places) {
+        return places.stream().filter(place -> place.contains("full")).count();
+    }
+
+    private static String text(String ring, List<String> places) {
+        return ring.formatted(
+                IntStream.range(0, places.size())
+                        .mapToObj(index -> "%s(p%d, p%d)".formatted(places.get(index), index, index + 1))
+                        .collect(Collectors.joining(" ")),
+                places.size());
+    }
+
+    private static Map<String, List<String>> alone(Definition definition, Pipelines pipelines) {
         Reenactment run = new Reenactment(definition, new Random(0));
-        assertThat(run.feed(items, pipelines.readers())).isEqualTo(ITEMS);
+        assertThat(run.feed(ITEMS, pipelines.readers())).isEqualTo(ITEMS.size());
         return run.taken;
     }
 

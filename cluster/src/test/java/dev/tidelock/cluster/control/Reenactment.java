@@ -14,9 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A connector that the reference semantics runs, with its fifos known by the names of a plan's buffers. */
+/** A connector that the reference semantics runs, with its fifos and cells known by their names in a plan. */
 final class Reenactment {
+    private static final String CELL = ":$m";
+
     /** By port, oldest first. */
     final Map<String, List<String>> taken = new HashMap<>();
 
@@ -59,6 +63,11 @@ final class Reenactment {
     }
 
     List<String> contents(String buffer) {
+        if (buffer.endsWith(CELL)) {
+            return Stream.ofNullable(state.cell(channelOf(buffer), 0))
+                    .map(Value::toString)
+                    .toList();
+        }
         return fifos(buffer).stream()
                 .flatMap(fifo -> state.buffer(fifo).stream())
                 .map(Value::toString)
@@ -66,6 +75,10 @@ final class Reenactment {
     }
 
     void fill(String buffer, List<String> items) {
+        if (buffer.endsWith(CELL)) {
+            state = state.withCell(channelOf(buffer), 0, items.isEmpty() ? null : Value.json(items.getFirst()));
+            return;
+        }
         Map<Integer, List<Value>> buffers = new HashMap<>(state.buffers());
         int placed = 0;
         for (int fifo : fifos(buffer)) {
@@ -75,6 +88,15 @@ final class Reenactment {
             placed += share.size();
         }
         state = new State(buffers, state.cells());
+    }
+
+    private int channelOf(String cell) {
+        int from = connector.nodes().indexOf(cell.substring(0, cell.indexOf("->")));
+        return IntStream.range(0, connector.channels().size())
+                .filter(index -> connector.channels().get(index).primitive() instanceof Primitive.Rules
+                        && connector.channels().get(index).inputs().contains(from))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** The one that is read first leads. */

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
 import java.util.List;
@@ -77,7 +78,7 @@ class RepairPlanTest {
                 Map.of(),
                 List.of(),
                 List.of(),
-                List.of(),
+                Lineage.NONE,
                 null);
 
         edit(edit -> edit.put(new Deployment("large", Deployment.Stage.RUNNING, layout, null)));

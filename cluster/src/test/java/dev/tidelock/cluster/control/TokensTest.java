@@ -64,6 +64,19 @@ class TokensTest {
     }
 
     @Test
+    void aConstantThatNoPutCanReachGetsItsNewValueAndACounterGoesOn() {
+        String source = "source(b!) { #RBA $m = %d; {b} b = $m } main(out) { source(out) }";
+        Definition before = Bequest.define(source.formatted(5));
+        Definition after = Bequest.define(source.formatted(6));
+        Bequest constant = new Bequest(before, name -> name.endsWith("$m") ? List.of("5") : List.of(), after);
+        Bequest counter = new Bequest(before, name -> name.endsWith("$m") ? List.of("9") : List.of(), after);
+
+        assertThat(constant.places()).isEmpty();
+        assertThat(constant.inheritance.restarts()).hasSize(1);
+        assertThat(counter.places()).containsOnlyKeys("9");
+    }
+
+    @Test
     void tokensAmongItemsAreNotGuessedAt() {
         String credits = "main(take, give) { for i = 1..%d fifofull<0>(p[i - 1], p[i]) sync(give, p[0])"
                 + " syncdrain(take, free) sync(p[%<d], free) }";
@@ -92,9 +105,11 @@ class TokensTest {
         String open = "main(old, out) { variable(old, a) fifo1(a, b) filter<\"true\">(b, c) fifo1(c, out) }";
         String closed = open.replace("main(old, ", "main(");
 
-        assertThat(Bequest.of(open, closed, "a->b").inheritance.stranded()).containsOnly("a->b", "c->out");
-        assertThat(Bequest.of(open, closed, "old->a:$m").inheritance.stranded()).hasSize(3);
-        assertThat(Bequest.of(open, closed).inheritance.stranded()).isEmpty();
+        assertThat(Bequest.of(open, closed, "a->b").inheritance.lineage().stranded())
+                .containsOnly("a->b", "c->out");
+        assertThat(Bequest.of(open, closed, "old->a:$m").inheritance.lineage().stranded())
+                .hasSize(3);
+        assertThat(Bequest.of(open, closed).inheritance.lineage().stranded()).isEmpty();
     }
 
     @Test
@@ -112,8 +127,8 @@ class TokensTest {
                 known.buffers(),
                 null,
                 null);
-        var item = new Stock(End.Kind.POP, "old->out", 1, 1);
-        var token = new Stock(End.Kind.POP, "s->p", 1, 1);
+        var item = new Stock(End.Kind.POP, "old->out", 1, 1, 0);
+        var token = new Stock(End.Kind.POP, "s->p", 1, 1, 0);
 
         assertThat(Inheritance.undelivered(
                         List.of(new Inheritance.Found(0, item), new Inheritance.Found(0, token)), unknown, closed))

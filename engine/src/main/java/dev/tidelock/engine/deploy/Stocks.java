@@ -37,12 +37,12 @@ public final class Stocks {
                     ? stored.remembersClients()
                     : end.kind() != End.Kind.PUSH && part.stage() != Stage.DISCARDED;
             if (counted) {
-                stocks.add(new Stock(end.kind(), end.name(), stored.undelivered(), heapBytes(stored)));
+                stocks.add(new Stock(end.kind(), end.name(), stored.undelivered(), heapBytes(stored), front(stored)));
             }
         }
         part.orphans()
                 .forEach(kept -> stocks.add(new Stock(
-                        kept.kind(), kept.name(), kept.items(), kept.state().size())));
+                        kept.kind(), kept.name(), kept.items(), kept.state().size(), 0)));
         return stocks;
     }
 
@@ -120,6 +120,11 @@ public final class Stocks {
                 out.accept(new Effect.Restart(stored.index(), stored.items().end()));
             }
         }
+    }
+
+    private static long front(EndStore stored) {
+        Value content = stored.content();
+        return content == null ? stored.items().start() : content.fingerprint();
     }
 
     private static long heapBytes(EndStore stored) {

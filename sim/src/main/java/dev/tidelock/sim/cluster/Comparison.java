@@ -30,7 +30,7 @@ final class Comparison {
         for (int index = 0; index < part.ends().size(); index++) {
             PartReport.EndReport end = part.ends().get(index);
             if (end.kind() != End.Kind.PUSH) {
-                Move move = Move.whole(new Stock(end.kind(), end.name(), end.waiting(), 0), index);
+                Move move = Move.whole(new Stock(end.kind(), end.name(), end.waiting(), 0, 0), index);
                 checkState(leader.export(deployment, List.of(move), shipments::add), "%s is not there", end.name());
             }
         }
