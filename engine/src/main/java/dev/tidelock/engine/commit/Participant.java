@@ -8,6 +8,7 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.port.ClientLane;
+import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * prefix that it can do, and then votes. From there on it is in doubt, and only the coordinator can release it.
  */
 final class Participant {
+    /** After so many periods of asking, a decision is overdue, and the clients that its round does not use go on without it. */
+    private static final int PATIENT_PERIODS = 5;
+
     private static final class Prepared {
         final Effect.Prepare record;
         final List<Hold> holds = new ArrayList<>();
@@ -44,6 +48,9 @@ final class Participant {
 
         /** Whether a whole period of asking has passed since it voted. */
         boolean old;
+
+        /** The periods of asking for which it has been in doubt with no share before it. */
+        int periodsAtFront;
 
         /** Once the decision is known: the prefix, and the way back to the coordinator. */
         int prefix;
@@ -122,6 +129,12 @@ final class Participant {
             Lane lane = held.reason() ? null : end.lane(use.lane());
             if (lane instanceof ClientLane client) {
                 client.inherit(held.index(), use.fingerprint());
+            }
+            // Rounds of two chains hold a port only if the earlier had their lanes set aside.
+            if (end instanceof PortEnd port
+                    && port.isHeld()
+                    && !Chain.of(record.round()).equals(port.owner)) {
+                port.setHeldLanesAside();
             }
             // A gap means that a round before this one was aborted, and so will this one be.
             end.broken |= lane != null && lane.cursor != held.index();
@@ -264,9 +277,28 @@ final class Participant {
 
     private void ask() {
         askAbout(share -> share.old);
+        narrowOverdueHolds();
         inDoubt.values().forEach(share -> share.old = share.voted);
         if (isInDoubt() && region.part.isAlive()) {
             ask.schedule();
+        }
+    }
+
+    private void narrowOverdueHolds() {
+        Set<Chain> overdue = new HashSet<>();
+        inDoubt.forEach((round, share) -> {
+            boolean atFront = share.voted && share.predecessors.stream().noneMatch(inDoubt::containsKey);
+            if (atFront && ++share.periodsAtFront >= PATIENT_PERIODS) {
+                overdue.add(Chain.of(round));
+            }
+        });
+        if (overdue.isEmpty()) {
+            return;
+        }
+        for (LiveEnd end : region.own.ends) {
+            if (end instanceof PortEnd port && overdue.contains(port.owner) && port.hasBystander()) {
+                port.setHeldLanesAside();
+            }
         }
     }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Hold;
-import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.port.ClientLane;
@@ -46,7 +45,7 @@ final class PledgeRecovery {
 
     /** The shares that the log has came first, so they must be resolved first. */
     void askIfReady() {
-        if (ports.stream().noneMatch(LiveEnd::isHeld)) {
+        if (ports.stream().noneMatch(port -> port.isHeld() || port.hasLanesAside())) {
             region.context.count(Counter.PLEDGE_RECOVERIES);
             relay.askCoordinator(
                     Wire.notice(Messages.Notice.Kind.RECOVERY, mark).setParticipantTerm(region.part.self.term()),

@@ -217,6 +217,10 @@ public abstract class LiveEnd {
                 brokenLanes.add(hold.lane());
             }
         }
+        noteRelease();
+    }
+
+    protected void noteRelease() {
         if (!isHeld()) {
             owner = reserved == 0 ? null : owner;
             if (broken) {

@@ -43,6 +43,12 @@ public final class ClientLane extends Lane {
     /** Whether requests wait only for the client to say done. */
     private boolean heldBack;
 
+    /** How many of its operations rounds hold. */
+    int holds;
+
+    /** Whether it is {@linkplain PortEnd#setHeldLanesAside set aside}, and so offers nothing until those rounds end. */
+    boolean aside;
+
     ClientLane(PortEnd port, Ledger ledger) {
         super(port, ledger.lane());
         this.port = port;
@@ -98,7 +104,7 @@ public final class ClientLane extends Lane {
 
     @Override
     public long limit() {
-        return kept.isOverLimit() ? position() : Math.max(waiting.gap(), position());
+        return aside || kept.isOverLimit() ? position() : Math.max(waiting.gap(), position());
     }
 
     @Override
@@ -273,6 +279,9 @@ public final class ClientLane extends Lane {
 
     @Override
     public void rewind() {
+        if (aside) {
+            return;
+        }
         for (long seq = position(); seq < cursor; seq++) {
             Request request = waiting.get(seq);
             if (request != null && request.sessions().isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.port;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Limits;
@@ -10,6 +11,8 @@ import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import java.util.Collection;
@@ -24,6 +27,7 @@ public final class PortEnd extends OwnEnd {
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
+    private int lanesAside;
 
     final Generations generations;
 
@@ -98,7 +102,7 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     protected boolean isKnown() {
-        return !isOverLimit() && !gaps.areAwaited();
+        return !isOverLimit() && !gaps.areAwaited() && !hasLanesAside();
     }
 
     @Override
@@ -110,6 +114,66 @@ public final class PortEnd extends OwnEnd {
     public void applied(Hold use, Effect.Use effect, boolean durable) {
         ((ClientLane) requireNonNull(use.lane())).settled(use.index(), effect, durable);
         super.applied(use, effect, durable);
+    }
+
+    /**
+     * Narrows the holds of the port's owner, another shard, to the lanes that they use, so that the other clients can be
+     * served. Uses of different lanes do not depend on each other. A reason depends on them all, so a port that is one
+     * stays held, and it cannot become one while a lane is aside.
+     */
+    public void setHeldLanesAside() {
+        if (reasons > 0) {
+            return;
+        }
+        region.context.count(Counter.NARROWED_HOLDS);
+        for (ClientLane lane : lanes()) {
+            if (lane.holds > 0 && !lane.aside) {
+                lane.aside = true;
+                lanesAside++;
+                lane.refresh();
+            }
+        }
+        uses = 0;
+        noteRelease();
+    }
+
+    public boolean hasLanesAside() {
+        return lanesAside > 0;
+    }
+
+    /** Whether a client waits of whose operations no round holds any. */
+    public boolean hasBystander() {
+        return first() != null && lanes().stream().anyMatch(lane -> lane.isFree() && !lane.isHeld());
+    }
+
+    @Override
+    public void acquire(Hold hold, Chain chain, long round) {
+        if (hold.role() == Hold.Role.USE && hold.lane() instanceof ClientLane lane) {
+            checkState(!lane.aside, "%s is used while it is set aside", definition);
+            lane.holds++;
+        }
+        super.acquire(hold, chain, round);
+    }
+
+    @Override
+    public void release(Hold hold, boolean happened) {
+        if (hold.role() == Hold.Role.USE && hold.lane() instanceof ClientLane lane) {
+            lane.holds--;
+            if (lane.aside) {
+                bringBackIfReleased(lane);
+                return;
+            }
+        }
+        super.release(hold, happened);
+    }
+
+    private void bringBackIfReleased(ClientLane lane) {
+        if (lane.holds == 0) {
+            lane.aside = false;
+            lanesAside--;
+            lane.rewind();
+            changed();
+        }
     }
 
     private void add(Ledger ledger) {

@@ -126,7 +126,10 @@ final class Inspection {
     }
 
     private static boolean isObstructed(LiveEnd end) {
-        return end.knownOwner() != null || end.isBlocked() || isOverLimit(end);
+        return end.knownOwner() != null
+                || end.isBlocked()
+                || isOverLimit(end)
+                || (end instanceof PortEnd port && port.hasLanesAside());
     }
 
     private static boolean isOverLimit(LiveEnd end) {

@@ -1,5 +1,7 @@
 package dev.tidelock.sim.cluster;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.tidelock.automaton.Automaton;
 import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Step;
@@ -33,6 +35,9 @@ final class ProgressOracle {
     private final Map<Integer, PartStore> parts = new TreeMap<>();
     private final Set<String> inDoubt = new HashSet<>();
 
+    /** By port, the clients that rounds in doubt use. The port serves its others, but is no reason. */
+    private final SetMultimap<String, String> clientsInDoubt = HashMultimap.create();
+
     ProgressOracle(World world, Set<Integer> side) {
         this.world = world;
         for (int shard : side) {
@@ -45,15 +50,22 @@ final class ProgressOracle {
                     .forEach(pledge ->
                             inDoubt.add(part.ends().get(pledge.end()).end().name()));
             for (Effect.Prepare share : part.prepared()) {
-                share.holds()
-                        .forEach(held -> inDoubt.add(
-                                part.ends().get(held.use().end()).end().name()));
+                for (Effect.SavedHold held : share.holds()) {
+                    EndStore stored = part.ends().get(held.use().end());
+                    if (stored.end().kind().port() && !held.reason()) {
+                        clientsInDoubt.put(
+                                stored.end().name(),
+                                stored.ledger(held.use().lane()).client());
+                    } else {
+                        inDoubt.add(stored.end().name());
+                    }
+                }
             }
         }
     }
 
     boolean hasRoundInDoubt() {
-        return !inDoubt.isEmpty();
+        return !inDoubt.isEmpty() || !clientsInDoubt.isEmpty();
     }
 
     /** The ends of each enabled step that is found, one for each connected group of a region's fragments. */
@@ -143,8 +155,8 @@ final class ProgressOracle {
         @Override
         public boolean ready(int index) {
             EndStore stored = ends.get(index);
-            return certain(index)
-                    && (stored.end().lossy()
+            return !inDoubt.contains(stored.end().name())
+                    && ((stored.end().lossy() && certain(index))
                             || switch (stored.end().kind()) {
                                 case PUT, TAKE -> !waiting(stored).isEmpty();
                                 case PUSH -> hasRoom(stored);
@@ -162,7 +174,8 @@ final class ProgressOracle {
 
         @Override
         public boolean certain(int index) {
-            return !inDoubt.contains(ends.get(index).end().name());
+            String name = ends.get(index).end().name();
+            return !inDoubt.contains(name) && !clientsInDoubt.containsKey(name);
         }
 
         @Override
@@ -199,6 +212,7 @@ final class ProgressOracle {
                     first.put(ledger.client(), Objects.requireNonNullElse(saved.value(), Value.NULL));
                 }
             }
+            first.keySet().removeAll(clientsInDoubt.get(port.end().name()));
             return List.copyOf(first.values());
         }
     }

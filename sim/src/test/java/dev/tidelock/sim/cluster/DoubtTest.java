@@ -1,0 +1,69 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A step in doubt holds what it uses, and nothing else. */
+class DoubtTest {
+    /** The steps from {@code far} are decided at its shard. */
+    private static final String THREE_SOURCES = """
+            (far, near, other, out) {
+              sync(far, out) fifo<9>(near, out) fifo<9>(other, held) sync(held, out)
+            }""";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"near", "other"})
+    void aTakeInDoubtHoldsUpNoOtherReader(String source) {
+        Lockstep cluster = new Lockstep(THREE_SOURCES, "far=0 near=1 out=1 other=2 held=2");
+        Service first = cluster.open("out", "first");
+        first.take();
+        first.take();
+        cluster.run(50);
+        cluster.open("far").put(item(1));
+        silenceOncePrepared(cluster, 0);
+
+        Service second = cluster.open("out", "second");
+        second.take();
+        cluster.open(source).put(item(2));
+        cluster.run(1500);
+        assertThat(second.taken).containsExactly(item(2));
+        assertThat(first.taken).isEmpty();
+
+        cluster.host(0).paused = false;
+        cluster.run(1500);
+        cluster.open(source, "late").put(item(3));
+        cluster.run(1500);
+        assertThat(first.taken).containsExactly(item(1), item(3));
+    }
+
+    @Test
+    void aTakeInDoubtIsNoReasonToLose() {
+        Lockstep cluster = new Lockstep(
+                "(far, near, out) { sync(far, out) fifo<9>(near, held) lossy(held, out) }",
+                "far=0 near=1 held=1 out=1");
+        cluster.open("out", "first").take();
+        cluster.run(50);
+        cluster.open("far").put(item(1));
+        silenceOncePrepared(cluster, 0);
+
+        Service second = cluster.open("out", "second");
+        second.take();
+        Service writer = cluster.open("near");
+        writer.put(item(2));
+        writer.put(item(3));
+        cluster.run(1500);
+        assertThat(second.taken).containsExactly(item(2));
+        second.take();
+        cluster.run(100);
+        assertThat(second.taken).containsExactly(item(2), item(3));
+    }
+
+    private static void silenceOncePrepared(Lockstep cluster, int coordinator) {
+        cluster.runUntil(1000, () -> cluster.count("prepares") > 0);
+        cluster.host(coordinator).paused = true;
+    }
+}
