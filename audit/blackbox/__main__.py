@@ -10,20 +10,16 @@ import shutil
 import signal
 import sys
 import tempfile
-from collections import Counter
 from pathlib import Path
 from random import Random
 
-from .cases import SUITES, Case
 from .cluster import TIDELOCK, Cluster, Stuck
 from .drive import drive
-from .exposure import exposures
 from .faults import AIMED_KINDS, KINDS, Plan
-from .judge import judge
-from .planting import plant_errors
 from .probes import run_probes
-from .record import Finding, Record, operations_of
-from .waits import check_waits, longest_waits, resumptions
+from .record import Finding, Record
+from .report import report
+from .suites import SUITES
 
 
 def _options() -> argparse.Namespace:
@@ -33,6 +29,7 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=0, help="of faults; each kind happens at least once")
     kinds = KINDS + [kind for aimed in AIMED_KINDS.values() for kind in aimed]
     parser.add_argument("--faults", nargs="+", choices=kinds, metavar="KIND", help=", ".join(kinds))
+    parser.add_argument("--share", type=float, default=1, help="of those kinds to use, drawn by the seed; one at least")
     parser.add_argument("--targets", nargs="+", default=[], metavar="ID", help="pick single victims among these")
     parser.add_argument("--suite", choices=SUITES, default="all", help="which connectors, on how many servers")
     parser.add_argument("--launcher", type=Path, default=TIDELOCK, help="another build's bin/tidelock, to check that")
@@ -40,7 +37,10 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--port", type=int, default=24000, help="the first of the loopback ports, about four a server")
     parser.add_argument("--record", type=Path, help="judge this record of an earlier run, with no cluster")
     options = parser.parse_args()
-    options.faults = options.faults or AIMED_KINDS.get(options.suite, KINDS)
+    options.faults = options.faults or SUITES[options.suite].kinds
+    drawn = Random(options.seed).sample(options.faults, len(options.faults))
+    left_out = drawn[max(1, round(options.share * len(drawn))):]
+    options.faults = [kind for kind in options.faults if kind not in left_out]
     streams = any(role.streams for case in SUITES[options.suite].cases for role in case.roles)
     if streams and not options.record and not importlib.util.find_spec("tidelock"):
         parser.error("this suite needs the Python client: run clients/python/build, "
@@ -51,6 +51,7 @@ def _options() -> argparse.Namespace:
 async def _run(options: argparse.Namespace, folder: Path, record: Record) -> list[Finding]:
     suite = SUITES[options.suite]
     cluster = Cluster(folder, options.port, suite.servers, str(options.launcher.resolve()))
+    cluster.environment["TIDELOCK_JAVA_OPTS"] = f"{suite.java_options} {os.environ.get('TIDELOCK_JAVA_OPTS', '')}"
     findings = cluster.findings
     try:
         await cluster.up()
@@ -68,47 +69,10 @@ async def _run(options: argparse.Namespace, folder: Path, record: Record) -> lis
     return findings
 
 
-def _print(title: str, findings: list[Finding]) -> None:
-    print(f"{title}: {len(findings)} {dict(Counter(finding.rule for finding in findings)) or ''}")
-    shown: Counter[str] = Counter()
-    for finding in findings:
-        shown[finding.rule] += 1
-        if shown[finding.rule] <= 8 or finding.rule == "interface":
-            print(f"  [{finding.rule}] {finding.text}")
-
-
-def _missed_plants(record: Record, cases: list[Case]) -> list[Finding]:
-    planted = dict(plant_errors(record, cases, Random(0)))
-    print(f"Caught {sum(planted.values())} of {len(planted)} errors planted in copies of this record")
-    return [Finding("audit", f"missed the planted {error}") for error, caught in planted.items() if not caught]
-
-
-def _report(record: Record, cases: list[Case], findings: list[Finding]) -> int:
-    operations = operations_of(record)
-    if operations:
-        broken = judge(record, operations, cases)
-        findings = findings + (broken or _missed_plants(record, cases))
-        print(f"{len(record.exchanges)} requests, by status {dict(Counter(e.status for e in record.exchanges))}")
-        print(f"{len(operations)} operations, {len({each.step for each in operations} - {None})} steps, "
-              f"{len(cases)} connectors, {len(record.faults)} faults")
-        for kind, counts in exposures(record, operations, cases).items():
-            print(f"Stalled by {kind} while a request waited: {dict(sorted(counts.items()))}")
-        print(f"Longest wait of a put on the surviving side, and the machine's load on {os.cpu_count()} cores:")
-    for fault, wait_s, put in longest_waits(record, operations, cases):
-        print(f"  {fault.kind:15} {','.join(fault.victims):6} {wait_s:5.2f} s  load {fault.machine_load:5.1f}  {put}")
-    for fault, name, wait_s in resumptions(record, operations, cases):
-        print(f"  {fault.kind} {','.join(fault.victims)}: {name} waited {wait_s:.2f} s with the server back")
-    late = list(check_waits(record, operations, cases))
-    _print("Missed time limits", late)
-    _print("Broken promises and differences from the interface", findings)
-    return 1 if findings else 4 if late else 0
-
-
 def main() -> int:
     options = _options()
-    cases = SUITES[options.suite].cases
     if options.record:
-        return _report(Record.load(options.record), cases, [])
+        return report(options.suite, Record.load(options.record), [])
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -116,7 +80,7 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix="tidelock-audit-"))
     print(f"Seed {options.seed}, in {folder}", flush=True)
     record = Record()
-    code = _report(record, cases, asyncio.run(_run(options, folder, record)))
+    code = report(options.suite, record, asyncio.run(_run(options, folder, record)))
     if code == 0:
         shutil.rmtree(folder)
     else:

@@ -95,7 +95,7 @@ _CUT = [
 ]
 
 _STEADY_WRITER = Role("put", "in", window=1, steady=True, padded_share=0.2)
-_TIMED = [
+TIMED = [
     Case(f"timed-{site}", treo("in, out", "fifo<10000>(in, out)"),
          [_STEADY_WRITER, Role("take", "out", pause_s=0.02, steady=True)],
          [shapes("in", "out"), buffer("in", "out", 10000)], {"*": site}, timed=True) for site in "abc"
@@ -121,7 +121,7 @@ _TENANTS = Case(
     rewrites=[_tenants(order.split()) for order in ("q p", "spare q p", "p spare q", "p q")])
 
 CASES = [replace(case, name=f"{case.name}-cut") for case in _CUT] + [
-    replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + _TIMED + [_TENANTS]
+    replace(case, name=f"{case.name}-whole", sites={}) for case in _CUT] + TIMED + [_TENANTS]
 
 
 def _corridor(name: str, hops: int, entry: str, roles: list[Role], meanings: list[Meaning], ports: str = "in") -> Case:
@@ -133,7 +133,7 @@ def _corridor(name: str, hops: int, entry: str, roles: list[Role], meanings: lis
 
 _ALL_HEAR = [shapes("in x y"), carries("in", "x y")]
 _READERS = [_take("x", 2, 0.02), _take("y", 1, 0.01)]
-_CORRIDORS = [
+CORRIDORS = [
     _corridor("corridor-11", 11, "sync(in, hop[0])", [_put("in", 3), *_READERS], _ALL_HEAR),
     _corridor("corridor-23", 23, "sync(in, hop[0])", [_put("in", 3), *_READERS], _ALL_HEAR),
     replace(_corridor("corridor-moved", 11, "sync(in, hop[0])", [_put("in", 2), *_READERS], _ALL_HEAR),
@@ -192,33 +192,17 @@ _WAITERS = {
 }
 _ABSENTEES = {"absent": replace(_LONER, once=True), "gone": replace(_LONER, pause_s=0.05)}
 _PLACEMENTS = ["aaa", "bbb", "ccc", "abc", "bca", "cab"]
+ABSENCES = [case for sites in _PLACEMENTS for name, role in _ABSENTEES.items() for case in _absences(sites, name, role)]
+PRESENCES = [case for sites in _PLACEMENTS for name, role in _WAITERS.items() for case in _presences(sites, name, role)]
 
 # The balancer moves only busy parts, so `bench` loads a second buffer beside the one that is judged.
-_LANES = [replace(_TIMED[0], name=f"lane-{index}", sites={},
+_LANES = [replace(TIMED[0], name=f"lane-{index}", sites={},
                   treo=treo("in, out, bulkIn, bulkOut", "fifo<10000>(in, out) fifo<1000>(bulkIn, bulkOut)"))
           for index in range(1, 9)]
-_MOVERS = _LANES + _TIMED[3:] + [case for case in CASES if case.name.endswith("-whole")] + [
+MOVERS = _LANES + TIMED[3:] + [case for case in CASES if case.name.endswith("-whole")] + [
     replace(case, sites={}) for name in ("quiet-http", "away-http", "fickle-http")
     for case in _presences("any", name, _WAITERS[name])]
 FED = Case("fed", treo("in, out", "fifo<200>(in, out)"),
            [Role("put", "in", window=16, pause_s=0.01, steady=True, streams=True, bulk=100_000, timeout_ms=40_000),
             Role("take", "out", window=64, pause_s=0.002, steady=True, streams=True)],
            [shapes("in", "out"), buffer("in", "out", 200)], {"*": "a"}, timed=True)
-
-
-@dataclass(frozen=True)
-class Suite:
-    servers: int
-    cases: list[Case]
-
-
-SUITES = {
-    "all": Suite(6, CASES),
-    "moves": Suite(6, _MOVERS),
-    "feeds": Suite(6, [FED, *_TIMED]),
-    "corridors": Suite(12, _CORRIDORS + [case for case in CASES if case.name.endswith("-cut") and not case.timed][:4]),
-    "absences": Suite(3, _TIMED + [case for sites in _PLACEMENTS for name, role in _ABSENTEES.items()
-                                   for case in _absences(sites, name, role)]),
-    "presences": Suite(3, [case for sites in _PLACEMENTS for name, role in _WAITERS.items()
-                           for case in _presences(sites, name, role)]),
-}

@@ -120,9 +120,10 @@ class Client:
         patience_s = fields["timeoutMs"] / 1000 + GRACE_S
         if hang_up:
             patience_s = self._random.uniform(0.001, 1.5 if self.role.leaves else 0.04)
-        exchange = Exchange(method, request, endpoint.name, now(), float("inf"), NO_ANSWER, {}, hang_up, altered)
+        exchange = Exchange(method, request, endpoint.name, now(), float("inf"), NO_ANSWER, {}, hang_up, altered,
+                            leaving_s=float("inf"))
         self._record.exchanges.append(exchange)
-        reply = await endpoint.call(method, request, patience_s)
+        reply = await endpoint.call(method, request, patience_s, exchange)
         exchange.ended, exchange.status = now(), reply.status
         exchange.answer = {} if reply.status == NO_ANSWER else reply.fields
         if reply.status == NO_ANSWER and not hang_up and len(self._cluster.shunned) > 2:

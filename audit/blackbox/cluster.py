@@ -146,9 +146,9 @@ class Cluster:
             arguments += ["--placement", self.write(f"{name}.yaml", json.dumps(rules))]
         await self.must(*arguments)
 
-    async def move(self, name: str, sites: dict[str, str], spread: str) -> None:
-        """Over HTTP, so that the change takes nearly all of the call's time."""
-        connector = (await self.endpoints[0].call("describe", {"connector": name})).fields.get("connector")
+    async def place(self, name: str, sites: dict[str, str], spread: str, like: str) -> None:
+        """Deploys what `like` runs. Over HTTP, so that a change takes nearly all of the call's time."""
+        connector = (await self.endpoints[0].call("describe", {"connector": like})).fields.get("connector")
         request = {"name": name, "connector": connector, "placement": _rules(sites, spread), "confirm": True}
         reply = await self.endpoints[0].call("deploy", request, 120)
         if reply.status != 200:

@@ -3,11 +3,13 @@
 import asyncio
 from random import Random
 
+from .cases import Case
 from .clients import Client
 from .cluster import ROOT, Cluster, Stuck
 from .faults import Plan, inject_faults
 from .record import Finding, Record
 from .streaming import StreamingClient
+from .tap import install_taps
 from .wire import now
 
 CALM_S = 10
@@ -15,7 +17,10 @@ DRAIN_S = 60
 
 
 async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None:
-    await asyncio.gather(*(cluster.deploy(case.name, case.treo, case.sites, case.spread) for case in plan.cases))
+    await asyncio.gather(*(_deploy_alike(cluster, [case for case in plan.cases if case.treo == text])
+                           for text in dict.fromkeys(case.treo for case in plan.cases)))
+    if any(role.streams for case in plan.cases for role in case.roles):
+        install_taps()
     clients = [(case, (StreamingClient if role.streams else Client)(cluster, record, case.name, role, f"c{i}", seed))
                for case in plan.cases for role in case.roles for i in range(role.clients)]
     tasks = {client: asyncio.create_task(client.run()) for _, client in clients}
@@ -33,10 +38,13 @@ async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None
                     fault.lifted, fault.recovered = min(fault.lifted, now()), min(fault.recovered, now())
                 cluster.shunned = []
             await asyncio.sleep(CALM_S)
-        readers = [client for case, client in clients if client.role.method == "take" and case.runs_dry]
+        # First, or these would each sit out a long timeout.
+        await _stop({client: tasks[client] for case, client in clients
+                     if not case.runs_dry and client.role.timeout_ms > case.roles[0].timeout_ms})
+        readers = {client: case for case, client in clients if client.role.method == "take" and case.runs_dry}
         await _stop({client: task for client, task in tasks.items() if client not in readers})
-        if readers:
-            await _await_dry(readers)
+        await asyncio.gather(*(_await_dry(case, [client for client in readers if readers[client] is case])
+                               for case in plan.cases if case.runs_dry))
         await _stop(tasks)
         await cluster.require_intact()
     finally:
@@ -44,18 +52,27 @@ async def drive(cluster: Cluster, record: Record, plan: Plan, seed: int) -> None
             task.cancel()
 
 
+async def _deploy_alike(cluster: Cluster, cases: list[Case]) -> None:
+    """Each command starts a JVM, so the text is compiled only once."""
+    first, *others = cases
+    await cluster.deploy(first.name, first.treo, first.sites, first.spread)
+    for case in others:
+        await cluster.place(case.name, case.sites, case.spread, like=first.name)
+
+
 async def _stop(tasks: dict[Client, asyncio.Task[None]]) -> None:
     for client in tasks:
         client.stopping = True
-    finished, _ = await asyncio.wait(tasks.values(), timeout=DRAIN_S)
+    finished = (await asyncio.wait(tasks.values(), timeout=DRAIN_S))[0] if tasks else set()
     for task in finished:
         task.result()
 
 
-async def _await_dry(readers: list[Client]) -> None:
-    """Until every reader has waited a second in vain, well after the last item that anyone got."""
+async def _await_dry(case: Case, readers: list[Client]) -> None:
+    """Until every reader has waited a second in vain, well after the last item that any of them got."""
     start = now()
-    while min(each.last_refused_sent for each in readers) < max(start, *(each.last_completed for each in readers)) + 1:
+    while readers and (min(each.last_refused_sent for each in readers)
+                       < max(start, *(each.last_completed for each in readers)) + 1):
         if now() > start + DRAIN_S:
-            raise Stuck(f"readers had not run dry {DRAIN_S} s after the last put")
+            raise Stuck(f"the readers of {case.name} had not run dry {DRAIN_S} s after the last put")
         await asyncio.sleep(0.2)

@@ -164,7 +164,7 @@ async def _redeploy(cluster: Cluster, cases: list[Case], record: Record, random:
             if case.rewrites:
                 await cluster.deploy(case.name, case.rewrites[turn % len(case.rewrites)], sites, case.spread)
             else:
-                await cluster.move(case.name, sites, case.spread)
+                await cluster.place(case.name, sites, case.spread, like=case.name)
             record.faults[-1].changes[case.name] = [began, now()]
 
     await asyncio.gather(*(change(case, {node: random.choice("abc") for node in case.sites})

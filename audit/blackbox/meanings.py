@@ -5,7 +5,7 @@ from collections.abc import Callable
 from itertools import chain, zip_longest
 
 from .history import History
-from .record import Operation
+from .record import LATE_REQUEST, Operation
 from .waiting import expiry, is_asked_for
 
 Meaning = Callable[[History], None]
@@ -141,12 +141,14 @@ def _heeds(preferred: str, port: str, wrong: str) -> Meaning:
         for operation in history.at(port):
             if any(each.port == preferred for each in history.steps[operation.step]):
                 continue
-            for waiter in waiters:
-                if is_asked_for(history, waiter, operation) and _outlasts(history, waiter, operation):
-                    history.report("never-partial", f"{operation} {wrong} while {waiter} waited, "
-                                                    f"asked through {[each.server for each in waiter.exchanges]}, "
-                                                    f"{history.moment(operation.answered)}")
-                    break
+            passed = [each for each in waiters if is_asked_for(history, each, operation, from_call=True)
+                      and _outlasts(history, each, operation)]
+            arrived = [each for each in passed if is_asked_for(history, each, operation)]
+            for waiter in (arrived or passed)[:1]:
+                history.report("never-partial" if arrived else LATE_REQUEST,
+                               f"{operation}, sent at {operation.sent:.3f}, {wrong} while {waiter} waited, asked "
+                               f"through {', '.join(each.journey for each in waiter.exchanges)}, "
+                               f"{history.moment(operation.answered)}")
     return check
 
 

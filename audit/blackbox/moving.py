@@ -55,11 +55,11 @@ async def balancing(cluster: Cluster, cases: list[Case], crowded: str) -> AsyncI
     """Gathers the lanes on one server, loads their bulk ports, and enters once the balancer has begun to act."""
     lanes = [case.name for case in cases if "bulkIn" in case.treo]
     workload = cluster.write("bulk.yaml", json.dumps({
-        "deploy": [{"name": name, "connector": f"main.{name}.treo"} for name in lanes],
+        "deploy": [{"name": name, "connector": f"main.{lanes[0]}.treo"} for name in lanes],
         "load": [{"put": "lane-*/bulkIn", "share": 1, "bytes": 500, "clients": 8}, {"take": "lane-*/bulkOut"}]}))
     for name in lanes:
         await _insist(cluster, name, to=crowded)
-    with cluster.bench(workload, 24_000):
+    with cluster.bench(workload, 12_000):
         began = now()
         for name in lanes:
             await _insist(cluster, name, release=True)

@@ -17,15 +17,21 @@ def check_outcomes(record: Record, operations: list[Operation]) -> Iterator[Find
             yield Finding("answers", _show(exchange))
     for exchanges in by_client.values():
         yield from _check_done(exchanges)
-    connector_of: dict[str, str] = {}
     for operation in operations:
         yield from _check_operation(operation)
-        if operation.step and connector_of.setdefault(operation.step, operation.connector) != operation.connector:
-            yield Finding("step-ids", f"{operation} shares its id with a step of {connector_of[operation.step]}")
     for first, second in pairwise(operations):
         same_client = (first.connector, first.port, first.client) == (second.connector, second.port, second.client)
         if same_client and second.answered < first.sent:
             yield Finding("held", f"{second} was settled before its predecessor was sent")
+
+
+def check_step_ids(steps: dict[str, set[str]]) -> Iterator[Finding]:
+    """`steps` has each connector's ids."""
+    connector_of: dict[str, str] = {}
+    for connector, ids in steps.items():
+        for step in ids:
+            if connector_of.setdefault(step, connector) != connector:
+                yield Finding("step-ids", f"{connector} and {connector_of[step]} both have a step {step}")
 
 
 def _is_well_formed(exchange: Exchange) -> bool:

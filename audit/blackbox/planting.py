@@ -7,7 +7,7 @@ from random import Random
 from .cases import Case
 from .history import History
 from .judge import judge
-from .record import Operation, Record, operations_of
+from .record import LATE_REQUEST, Operation, Record, operations_of
 from .waiting import expiry, is_asked_for
 
 
@@ -67,4 +67,5 @@ def plant_errors(record: Record, cases: list[Case], random: Random) -> Iterator[
             take = next(each for each in takes if each.seq >= take.seq and _must_flow(history, each))
         # Far apart, since neighbours whose puts overlapped may rightly change places.
         error(take, takes[-1])
-        yield f"{error.__name__[1:]} at {take}", bool(judge(copy, operations_of(copy), [case]))
+        yield f"{error.__name__[1:]} at {take}", any(
+            finding.rule != LATE_REQUEST for finding in judge(copy, operations_of(copy), [case]))

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Coroutine, Iterable
+from itertools import count, islice
 from typing import Any
 
 from .cases import treo
@@ -38,6 +39,22 @@ async def oldest_reader(p: Probe) -> None:
     p.expect("order of readers", [(await take).fields.get("value") for take in takes], [*range(6)])
 
 
+async def oldest_writer_of_a_tree(p: Probe) -> None:
+    """The oldest lie in different subtrees, two cuts from the reader. Takes come singly, then at once."""
+    ports = ["d", "g", "e", "h", "f", "i", "j"]
+    await p.cluster.deploy(p.name, treo(f"{', '.join(ports)}, out", (
+        "merger(d, e, f, hub1) merger(g, h, hub2) merger(i, j, hub3) merger(hub2, hub3, hub4) "
+        "merger(hub1, hub4, hub0) sync(hub0, out)")), {}, "hub*")
+    seqs = count(1)
+    for seq, batches in enumerate([[1] * len(ports), [len(ports)]], 1):
+        puts = await _stagger(p, (p.put(seq, port, port) for port in ports))
+        oldest = iter(ports)
+        for size in batches:
+            takes = await asyncio.gather(*(p.take(next(seqs)) for _ in range(size)))
+            p.expect(f"the {size} oldest", [take.fields.get("value") for take in takes], [*islice(oldest, size)])
+        await asyncio.gather(*puts)
+
+
 async def priority(p: Probe) -> None:
     await p.deploy(treo("p, r, hub", "prioritymerger(p, r, hub)"), {"p": "a", "r": "c", "hub": "b"})
     puts = await _stagger(p, [p.put(1, "low", "r"), p.put(1, "high", "p")])
@@ -45,4 +62,4 @@ async def priority(p: Probe) -> None:
     await asyncio.gather(*puts)
 
 
-PROBES = [oldest_writer, oldest_reader, priority]
+PROBES = [oldest_writer, oldest_writer_of_a_tree, oldest_reader, priority]

@@ -8,6 +8,7 @@ from typing import Any
 
 NO_ANSWER = 0
 SETTLED = (200, 409)
+LATE_REQUEST = "late-request"  # The one rule of `judge` that a starved audit can break.
 
 
 @dataclass
@@ -23,6 +24,17 @@ class Exchange:
     answer: dict[str, Any]
     hung_up: bool = False
     altered: bool = False  # A repeat that carries another value on purpose.
+    leaving_s: float = 0  # From `sent`, which is the call, until the server's socket had all the bytes. May be never.
+    held_s: float = 0  # From `sent` until the Python library handed it to gRPC. Until then it had surely not left.
+    unread_s: float = 0  # From `sent` until they were last seen to lie there unread.
+    read_s: float | None = None  # From `sent` until the server was first seen to have read them.
+
+    @property
+    def journey(self) -> str:
+        held = f"held for {self.held_s:.2f} s, " if self.held_s else ""
+        unread = f", unread at {self.unread_s:.2f} s" if self.unread_s else ""
+        read = f", read by {self.read_s:.2f} s" if self.read_s else ""
+        return f"{self.server} at {self.sent:.3f} ({held}left by {self.leaving_s:.2f} s{unread}{read})"
 
 
 @dataclass
@@ -40,6 +52,14 @@ class Fault:
     def is_blackout(self) -> bool:
         """Whether a shard may be left without two healthy copies."""
         return self.kind.endswith(("-all", "-three", "-in-cut"))
+
+    @property
+    def stops_parts(self) -> bool:
+        return self.is_blackout or self.kind == "redeploy"
+
+    def ends_for(self, server: str) -> float:
+        """A server that restarts in a cut is well from its return on, while the cut lasts for the others."""
+        return self.rejoined[0] if self.rejoined and server == self.victims[0] else self.lifted
 
     def as_felt_by(self, connector: str) -> "Fault | None":
         """A redeploy concerns only the connectors that it changes, each while its own change lasts."""

@@ -1,5 +1,6 @@
 """A client that goes through the Python library, and so through gRPC. The library finds leaders and repeats for it."""
 
+import asyncio
 import importlib
 import zlib
 from typing import Any
@@ -7,6 +8,8 @@ from typing import Any
 from .clients import Client
 from .cluster import Stuck
 from .record import NO_ANSWER, Exchange
+from .tap import Tap, tap_of
+from .waiting import expiry
 from .wire import now
 
 ANY_SERVER = "gRPC"  # No fault names it, so a request is never excused for being at a failing server.
@@ -18,35 +21,69 @@ def _abridged(item: dict[str, Any]) -> dict[str, Any]:
 
 class StreamingClient(Client):
     _session: Any
+    _tap: Tap
 
     async def run(self) -> None:
         library = importlib.import_module("tidelock.aio")
+        self._tap = tap_of(self._identity["port"], self._identity["client"])
         async with library.connect([entry["address"] for entry in self._cluster.servers().values()]) as connection:
             open_session = connection.writer if self.role.method == "put" else connection.reader
             self._session = await open_session(self._identity["port"], self._identity["client"])
             await super().run()
 
     async def _ask(self, seq: int, hang_up: bool = False, altered: bool = False) -> None:
-        request: dict[str, Any] = {**self._identity, "seq": seq, "timeoutMs": self.role.timeout_ms}
-        exchange = Exchange(self.role.method, request, ANY_SERVER, now(), float("inf"), NO_ANSWER, {})
-        self._record.exchanges.append(exchange)
+        # The library numbers the calls, and hands a take whose outcome was unknown to the next one.
+        while self._session.next_seq < seq or self._is_overdue():
+            await asyncio.sleep(0.005)
+        exchange = self._tap.begun[seq] = self._begin(seq, self.role.timeout_ms)
         if self.role.method == "put":
             item = self._values[seq]
             if self.role.bulk:
                 item = {**item, "bulk": self._random.randbytes(self.role.bulk // 2).hex()}
-            request["value"] = _abridged(item)
-            outcome = await self._session.put(item, self.role.timeout_ms / 1000)
+            exchange.request["value"] = _abridged(item)
+            self._end(exchange, await self._session.put(item, self.role.timeout_ms / 1000))
         else:
-            outcome = await self._session.take(self.role.timeout_ms / 1000)
-        exchange.ended = now()
-        kind = type(outcome).__name__.lower()
-        if kind == "unknown" or outcome.seq != seq:
-            raise Stuck(f"{request} ended as {outcome}")
-        if kind == "refused":
-            exchange.status, exchange.answer = 409, {"outcome": kind, "reason": outcome.reason}
-        else:
-            exchange.status, exchange.answer = 200, {"outcome": kind, "step": f"{outcome.step:x}"}
-            if self.role.method == "take":
-                exchange.answer["value"] = _abridged(outcome.item.parse())
-                self._session.acknowledge(seq)
+            self._end(exchange, await self._session.take(self.role.timeout_ms / 1000))
+        if exchange.status == 503:
+            exchange = await self._learn_outcome(exchange)
+        self._tap.forget(seq)
         self._settle(seq, exchange)
+
+    def _is_overdue(self) -> bool:
+        return bool(self._tap.begun) and expiry(next(iter(self._tap.begun.values()))) < now()
+
+    async def _learn_outcome(self, unknown: Exchange) -> Exchange:
+        """The library repeats by itself, with no time left. It tells no caller of such a take's refusal."""
+        seq = unknown.request["seq"]
+        while seq not in self._tap.reasons or self._settled_through < seq - 1:
+            await asyncio.sleep(0.005)
+        exchange = self._begin(seq, 0)
+        exchange.request = {**unknown.request, "timeoutMs": 0}
+        if self.role.method == "put":
+            self._end(exchange, await self._session.repeat(seq))
+        elif reason := self._tap.reasons[seq]:
+            exchange.ended, exchange.status, exchange.answer = now(), 409, {"outcome": "refused", "reason": reason}
+        else:
+            self._end(exchange, await self._session.take())
+        return exchange
+
+    def _begin(self, seq: int, timeout_ms: int) -> Exchange:
+        request: dict[str, Any] = {**self._identity, "seq": seq, "timeoutMs": timeout_ms}
+        exchange = Exchange(self.role.method, request, ANY_SERVER, now(), float("inf"), NO_ANSWER, {},
+                            leaving_s=float("inf"))
+        self._record.exchanges.append(exchange)
+        return exchange
+
+    def _end(self, exchange: Exchange, outcome: Any) -> None:
+        exchange.ended = now()
+        if outcome.seq != exchange.request["seq"]:
+            raise Stuck(f"{exchange.request} ended as {outcome}")
+        kind = type(outcome).__name__.lower()
+        if kind != "completed":
+            exchange.status = 409 if kind == "refused" else 503
+            exchange.answer = {"outcome": kind, "reason": outcome.reason}
+            return
+        exchange.status, exchange.answer = 200, {"outcome": kind, "step": f"{outcome.step:x}"}
+        if self.role.method == "take":
+            exchange.answer["value"] = _abridged(outcome.item.parse())
+            self._session.acknowledge(outcome.seq)

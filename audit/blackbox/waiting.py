@@ -7,16 +7,19 @@ COMMIT_S = 1.0  # Dozens of commits, and more than a handover takes.
 FAILOVER_S = 2.0
 
 
-def _heard_by(history: History, server: str, instant: float) -> float:
-    """By when the cluster has surely saved what a server was told at that instant. Infinite if it may never."""
+def _heard_by(history: History, server: str, instant: float, stays: bool = False) -> float:
+    """By when the cluster has surely saved what a server was told at that instant. Infinite if it may never.
+
+    A failing server may forget a close, but not a request whose connection `stays` open until all is well again.
+    """
     until = instant + COMMIT_S
     for fault in history.faults:
         if not fault.overlaps(instant, until):
             continue
-        if server in fault.victims:
+        if server in fault.victims and not stays:
             return float("inf")
         mended = fault.recovered + COMMIT_S
-        stops_parts = fault.is_blackout or fault.kind == "redeploy"
+        stops_parts = fault.stops_parts or server in fault.victims
         until = mended if stops_parts else min(mended, max(instant, fault.began) + FAILOVER_S + COMMIT_S)
     return until
 
@@ -26,18 +29,20 @@ def expiry(exchange: Exchange) -> float:
     return float(exchange.sent + exchange.request["timeoutMs"] / 1000)
 
 
-def is_saved(history: History, exchange: Exchange, instant: float) -> bool:
-    return _heard_by(history, exchange.server, exchange.sent) <= min(instant, exchange.ended)
+def is_saved(history: History, exchange: Exchange, instant: float, from_call: bool = False) -> bool:
+    """It counts from when its bytes reached the server's socket, however late the server reads them."""
+    arrived = exchange.sent + (0 if from_call else exchange.leaving_s)
+    return _heard_by(history, exchange.server, arrived, stays=True) <= min(instant, exchange.ended)
 
 
-def is_asked_for(history: History, waiter: Operation, other: Operation) -> bool:
+def is_asked_for(history: History, waiter: Operation, other: Operation, from_call: bool = False) -> bool:
     """Whether the waiter was saved before the other was sent, and neither timed out nor hung up before its answer.
 
     No fault matters once it is saved, nor does a connection that the server's side has broken.
     """
     return other.sent < waiter.answered and any(
         other.answered < min(_end(later) for later in waiter.exchanges if later.sent >= each.sent)
-        and is_saved(history, each, other.sent) for each in waiter.exchanges)
+        and is_saved(history, each, other.sent, from_call) for each in waiter.exchanges)
 
 
 def _end(exchange: Exchange) -> float:

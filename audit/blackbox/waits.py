@@ -6,18 +6,23 @@ from itertools import pairwise
 from .cases import FED, Case
 from .clients import GRACE_S
 from .history import History
-from .record import Fault, Finding, Operation, Record
-from .waiting import FAILOVER_S, is_saved
+from .record import Exchange, Fault, Finding, Operation, Record
+from .waiting import COMMIT_S, FAILOVER_S, is_saved
+
+
+def _stuck_takes(case: Case, history: History) -> list[tuple[Operation, float, float]]:
+    """From when until when later takes queued behind one that was stuck unsaved at a failing server."""
+    takes = [each for each in history.operations if each.port == case.waiting_port]
+    return [(take, max(exchange.sent, fault.began), min(exchange.ended, fault.ends_for(exchange.server)))
+            for take, successor in pairwise(takes) for exchange in take.exchanges for fault in history.faults
+            if exchange.server in fault.victims and fault.overlaps(exchange.sent, exchange.ended)
+            and successor.sent < exchange.ended and not is_saved(history, exchange, fault.began, from_call=True)]
 
 
 def _waits(case: Case, history: History, start: float = 0) -> Iterator[tuple[Operation, float]]:
-    """A put must wait while later takes queue behind one that is stuck unsaved at a failing server. All else counts."""
-    takes = [each for each in history.operations if each.port == case.waiting_port]
-    seq_in = {take.step: take.seq for take in takes if take.step}
-    spans = [(take, max(exchange.sent, fault.began), min(exchange.ended, fault.lifted))
-             for take, successor in pairwise(takes) for exchange in take.exchanges for fault in history.faults
-             if exchange.server in fault.victims and fault.overlaps(exchange.sent, exchange.ended)
-             and successor.sent < exchange.ended and not is_saved(history, exchange, fault.began)]
+    """A put must wait behind a stuck take. All else counts."""
+    seq_in = {take.step: take.seq for take in history.at(case.waiting_port)}
+    spans = _stuck_takes(case, history)
     moves = [fault for fault in history.faults if fault.kind == "redeploy"]
     ports = {role.port for role in case.roles if role.method == "put" and role.shuns}
     next_served = float("inf")  # The take that gets this put's item or, if that is lost, the next one that flows.
@@ -64,15 +69,21 @@ def longest_waits(record: Record, operations: list[Operation],
 
 
 def resumptions(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[tuple[Fault, str, float]]:
-    """For each restart in a cut, the longest wait after the return. The heal comes at least 4 s later."""
+    """For each restart in a cut, the longest wait after the return."""
     for fault in record.faults:
         if fault.rejoined:
-            back, healed = fault.rejoined
-            waits = [(wait_s, case.name) for case in cases if case.timed
-                     for put, wait_s in _waits(case, _history(case, record, operations), back)
-                     if back < put.answered and put.sent < healed]
+            waits = {case.name: _wait_in_cut(case, _history(case, record, operations), *fault.rejoined)
+                     for case in cases if case.timed}
             if waits:
-                yield fault, max(waits)[1], max(waits)[0]
+                yield fault, max(waits, key=waits.__getitem__), max(waits.values())
+
+
+def _wait_in_cut(case: Case, history: History, back: float, healed: float) -> float:
+    """Infinite if the connector needed the heal, and no stuck take was the reason."""
+    waits = {put: wait_s for put, wait_s in _waits(case, history, back) if back < put.answered and put.sent < healed}
+    served = any(put.step and put.answered < healed for put in waits)
+    stuck = any(max(back, since) < min(healed, until) for _, since, until in _stuck_takes(case, history))
+    return max(waits.values(), default=0) if served or stuck else float("inf")
 
 
 def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:
@@ -86,8 +97,18 @@ def check_waits(record: Record, operations: list[Operation], cases: list[Case]) 
                                            f"{fault.kind} of {fault.victims}, at load {fault.machine_load:.0f}")
     for exchange in record.exchanges:
         late_s = exchange.ended - exchange.sent - exchange.request["timeoutMs"] / 1000
-        if late_s >= GRACE_S and not any(
-                exchange.server in fault.victims and fault.kind.startswith(("pause", "kill", "old", "empty", "term"))
-                and fault.overlaps(exchange.sent, exchange.ended) for fault in record.faults):
-            yield Finding("prompt-answer", f"{exchange.server} had not answered {late_s:.1f} s after the timeout of "
-                                           f"{str(exchange.request)[:120]}, sent at {exchange.sent:.3f}")
+        is_unread = exchange.unread_s - exchange.leaving_s > COMMIT_S
+        if (late_s < GRACE_S and not is_unread) or any(_is_stopped(exchange, fault) for fault in record.faults):
+            continue
+        if is_unread:
+            yield Finding("prompt-read", f"{exchange.request['port']} was asked through {exchange.journey}")
+        if late_s >= GRACE_S:
+            yield Finding("prompt-answer", f"no answer {late_s:.1f} s after the timeout of "
+                                           f"{str(exchange.request)[:120]}, sent to {exchange.journey}")
+
+
+def _is_stopped(exchange: Exchange, fault: Fault) -> bool:
+    """A server that is only cut off, or has started again, must answer in time."""
+    stopped = fault.victims[:1] if fault.kind.endswith("-in-cut") else fault.victims
+    return (exchange.server in stopped and fault.kind.startswith(("pause", "kill", "old", "empty", "term"))
+            and fault.began < exchange.ended and exchange.sent < fault.ends_for(exchange.server))

@@ -7,7 +7,10 @@ from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlsplit
 
-from .record import NO_ANSWER
+from .record import NO_ANSWER, Exchange
+from .sockets import unread_bytes
+
+_LOOK_S = 0.2
 
 
 @dataclass
@@ -30,13 +33,16 @@ class Endpoint:
         self._url = urlsplit(url)
         self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
 
-    async def call(self, method: str, request: dict[str, Any], patience_s: float = 10) -> Reply:
-        return await self.send(f"POST /v1/{method}", json.dumps(request).encode(), patience_s)
+    async def call(self, method: str, request: dict[str, Any], patience_s: float = 10,
+                   noted: Exchange | None = None) -> Reply:
+        return await self.send(f"POST /v1/{method}", json.dumps(request).encode(), patience_s, noted=noted)
 
-    async def send(self, line: str, body: bytes = b"", patience_s: float = 10, header: str = "") -> Reply:
+    async def send(self, line: str, body: bytes = b"", patience_s: float = 10, header: str = "",
+                   noted: Exchange | None = None) -> Reply:
+        """`noted` learns when the request left, and when the server read it."""
         head = f"{line} HTTP/1.1\r\nHost: {self._url.netloc}\r\n{header}Content-Length: {len(body)}\r\n\r\n"
         try:
-            return await asyncio.wait_for(self._exchange(head.encode() + body), patience_s)
+            return await asyncio.wait_for(self._exchange(head.encode() + body, noted), patience_s)
         except (OSError, EOFError, asyncio.TimeoutError):
             return Reply(NO_ANSWER)
 
@@ -44,7 +50,7 @@ class Endpoint:
         while self._idle:
             self._idle.pop()[1].close()
 
-    async def _exchange(self, message: bytes) -> Reply:
+    async def _exchange(self, message: bytes, noted: Exchange | None) -> Reply:
         while self._idle and (self._idle[-1][0].at_eof() or self._idle[-1][1].is_closing()):
             self._idle.pop()[1].close()
         if self._idle:
@@ -53,6 +59,8 @@ class Endpoint:
             reader, writer = await asyncio.open_connection(self._url.hostname, self._url.port)
         try:
             writer.write(message)
+            if noted:
+                _follow(noted, writer, looks=False)
             reply = await _read_reply(reader)
         except BaseException:
             writer.close()
@@ -62,6 +70,22 @@ class Endpoint:
         else:
             self._idle.append((reader, writer))
         return reply
+
+
+def _follow(exchange: Exchange, writer: asyncio.StreamWriter, looks: bool = True) -> None:
+    """On loopback, bytes that the system has taken are in the server's socket. Looks there until they are read."""
+    if exchange.ended < now() or writer.is_closing():
+        return
+    if not writer.transport.get_write_buffer_size():
+        since_s = now() - exchange.sent
+        exchange.leaving_s = min(exchange.leaving_s, since_s)
+        if looks:
+            unread = unread_bytes(writer.get_extra_info("sockname"), writer.get_extra_info("peername"))
+            if not unread:
+                exchange.read_s = None if unread is None else now() - exchange.sent
+                return
+            exchange.unread_s = since_s
+    asyncio.get_running_loop().call_later(_LOOK_S, _follow, exchange, writer)
 
 
 async def _read_reply(reader: asyncio.StreamReader) -> Reply:

@@ -2,9 +2,9 @@
 
 import unittest
 
-from blackbox.cases import SUITES
 from blackbox.judge import judge
 from blackbox.record import Exchange, Fault, Record, operations_of
+from blackbox.suites import SUITES
 
 # Steps happen one after another, parted by `;`. `in>1` puts item 1, and `out<1` takes it.
 RIGHT_THEN_WRONG = {
@@ -44,7 +44,7 @@ def record_of(connector: str, script: str) -> Record:
 
 
 def broken_rules(connector: str, record: Record) -> set[str]:
-    cases = [case for case in SUITES["all"].cases + SUITES["presences"].cases if case.name == connector]
+    cases = [case for suite in SUITES.values() for case in suite.cases if case.name == connector][:1]
     return {finding.rule for finding in judge(record, operations_of(record), cases)}
 
 

@@ -4,6 +4,7 @@ import unittest
 from dataclasses import replace
 
 from blackbox.cases import CASES
+from blackbox.outcomes import check_step_ids
 from blackbox.record import Exchange, Fault, operations_of
 from blackbox.waits import check_waits
 
@@ -56,8 +57,14 @@ class OutcomesTest(unittest.TestCase):
         self.breaks("progress")
 
     def test_a_step_id_in_two_connectors(self) -> None:
-        self.record.exchanges += record_of("lossy-cut", "in>1").exchanges
-        self.breaks("step-ids")
+        self.assertFalse(any(check_step_ids({QUEUE: {"1", "2"}, "lossy-cut": {"3"}})))
+        self.assertTrue(any(check_step_ids({QUEUE: {"1", "2"}, "lossy-cut": {"2"}})))
+
+    def test_a_request_that_a_running_server_leaves_unread(self) -> None:
+        self.repeat.unread_s = 1.2
+        for victim, rules in ("s2", ["prompt-read"]), ("s1", []):
+            self.record.faults = [Fault("pause", [victim], 8, 11, 12, 0)]
+            self.assertEqual([each.rule for each in check_waits(self.record, [], [])], rules)
 
     def test_a_long_wait_counts_only_on_the_surviving_side(self) -> None:
         record = record_of("timed-a", "in>1")

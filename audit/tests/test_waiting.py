@@ -42,6 +42,17 @@ class WaitingTest(unittest.TestCase):
         self.assertEqual(loss(-0.5, 1.8, Fault("kill", ["s1"], -1, 1.7, 1.8, 0)), set())
         self.assertEqual(loss(-5, 1.8, Fault("pause-three", ["s1", "s3", "s4"], -6, 0.5, 1.8, 0)), set())
 
+    def test_it_counts_from_its_arrival_whether_or_not_the_server_reads_it(self) -> None:
+        record = with_first_take("in>1; in>2 out<2", -3, 1.8)
+        record.exchanges[-1].leaving_s, record.exchanges[-1].unread_s = 2.9, 4.7
+        self.assertEqual(broken_rules(LOSSY, record), {"never-partial"})
+        record.exchanges[-1].leaving_s = 3.1
+        self.assertEqual(broken_rules(LOSSY, record), {"late-request"})
+
+    def test_a_take_that_stays_open_at_a_failing_server_counts_once_that_is_well(self) -> None:
+        self.assertEqual(loss(-9, 1.8, Fault("pause", ["s2"], -10, -2, 0.5, 0)), set())
+        self.assertEqual(loss(-9, 1.8, Fault("pause", ["s2"], -10, -2, -1.5, 0)), {"never-partial"})
+
     def test_it_counts_once_a_failover_has_had_its_time(self) -> None:
         self.assertEqual(loss(-3, 1.8, Fault("kill", ["s1"], -4, 1.7, 1.8, 0)), {"never-partial"})
 
