@@ -6,6 +6,8 @@ import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** One server's part in the cluster: its copies of shards and of the catalog, and the engines that it leads. */
 public interface Member extends Venue, AutoCloseable {
@@ -26,8 +28,8 @@ public interface Member extends Venue, AutoCloseable {
     /** The clients that are served here, so that their connectors can be run near them. */
     Audience audience();
 
-    /** Runs {@code drill}, as often as it pays, before this server takes over a busy shard while still cold. */
-    void onWarmUp(Runnable drill);
+    /** Runs {@code drill}, as often as it pays, before this server takes over a busy shard while still cold. It is told when to stop. */
+    void onWarmUp(Consumer<BooleanSupplier> drill);
 
     /** Never blocks. */
     Health health();

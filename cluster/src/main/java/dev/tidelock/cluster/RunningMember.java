@@ -31,6 +31,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a member together. Its pieces are closed in the reverse order of their making. */
@@ -150,7 +152,7 @@ final class RunningMember implements Member {
     }
 
     @Override
-    public void onWarmUp(Runnable drill) {
+    public void onWarmUp(Consumer<BooleanSupplier> drill) {
         warmUps.setDrill(drill);
     }
 

@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 /** The real {@link Loop}, which is also a Netty event loop. Netty's own cannot change threads, as a {@link Driver} needs. */
 public final class ServerLoop extends AbstractScheduledEventExecutor implements IoEventLoop, Loop {
     /** Strands with more work than this leave the rest until the loop has flushed and read again. */
-    private static final long STRANDS_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    static final long STRANDS_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final int TASKS_AT_A_TIME = 4096;
 

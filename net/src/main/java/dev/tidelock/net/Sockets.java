@@ -2,6 +2,7 @@ package dev.tidelock.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -20,6 +21,8 @@ import java.util.function.ToLongFunction;
 
 /** A server's sockets. They are Linux's own where that can be, since far less code then runs for each message. */
 public final class Sockets {
+    public static final ChannelFactory<ServerChannel> LISTENERS = Sockets::newListener;
+
     /** In each group. They are few, so that each wakes to a batch of work. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
@@ -36,8 +39,10 @@ public final class Sockets {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    public static Class<? extends ServerChannel> listening() {
-        return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    private static ServerChannel newListener() {
+        ServerChannel listener = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        listener.config().setRecvByteBufAllocator(new AcceptQuota());
+        return listener;
     }
 
     /** What TCP takes the connection's round trip to be; 0 if the system does not say. */

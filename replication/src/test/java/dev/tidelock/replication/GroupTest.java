@@ -157,6 +157,22 @@ class GroupTest extends ClusterTest {
     }
 
     @Test
+    void norDoesOneWhoseLinkFromTheLeaderIsCut() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.assertAllAgree();
+        Server leader = cluster.leader();
+        long term = leader.ledger().leadingTerm();
+        String follower = cluster.others(leader.id()).getFirst();
+        cluster.proxy.cut((from, to) -> from.equals(leader.id()) && to.equals(follower));
+        cluster.commit(1);
+        cluster.assertAllAgree();
+        cluster.proxy.heal();
+        cluster.commit(1);
+        cluster.assertAllAgree();
+        assertThat(leader.ledger().leadingTerm()).isEqualTo(term);
+    }
+
+    @Test
     void theLogStaysLevelAndACopyLeftBehindGetsASnapshot() throws IOException {
         cluster.start("a", "b", "c");
         cluster.assertAllAgree();

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,7 +84,7 @@ final class Drill {
     }
 
     /** Takes a few seconds, and returns how many items went through. A failure only leaves the server cold. */
-    int run() {
+    int run(BooleanSupplier mustStop) {
         long beganNanos = System.nanoTime();
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var metrics = new Metrics(List::of, () -> true);
@@ -100,9 +101,11 @@ final class Drill {
                         metrics)) {
             try {
                 String host = address.getAddress().getHostAddress();
-                practise(ClusterOptions.of(
-                                HostAndPort.fromParts(host, door.port()).toString())
-                        .withToken(token));
+                practise(
+                        mustStop,
+                        ClusterOptions.of(
+                                        HostAndPort.fromParts(host, door.port()).toString())
+                                .withToken(token));
             } finally {
                 connections.forEach(Tidelock::close);
             }
@@ -122,12 +125,14 @@ final class Drill {
         };
     }
 
-    private void practise(ClusterOptions options) {
+    private void practise(BooleanSupplier mustStop, ClusterOptions options) {
         for (String port : OUTPUTS) {
             connect(options).reader(NAME + "/" + port).subscribe(new Callback() {
                 @Override
                 public void onOutcome(Outcome outcome) {
-                    taken.incrementAndGet();
+                    if (outcome instanceof Outcome.Completed) {
+                        taken.incrementAndGet();
+                    }
                 }
 
                 @Override
@@ -138,7 +143,7 @@ final class Drill {
                 .map(port -> connect(options).writer(NAME + "/" + port))
                 .toList();
         Deadline deadline = Deadline.after(LONGEST);
-        for (int round = 0; round < ROUNDS && !deadline.passed() && !Waiting.stopping(); round++) {
+        for (int round = 0; round < ROUNDS && !deadline.passed() && !mustStop.getAsBoolean(); round++) {
             List<CompletableFuture<?>> puts = new ArrayList<>();
             for (int i = 0; i <= round % LARGEST_BATCH; i++) {
                 Payload item = Payload.json("{\"text\": \"" + TEXT + "\", \"number\": " + (round + i) % 10 + "}");

@@ -107,7 +107,7 @@ public final class TidelockServer implements AutoCloseable {
                     () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));
             listeners.register(network.liveness()::stop);
             Server self = member.self();
-            member.onWarmUp(() -> new Drill(self, network, admin).run());
+            member.onWarmUp(mustStop -> new Drill(self, network, admin).run(mustStop));
             LOG.info(
                     "Server {} at site {} listens on {} (gRPC) and {}",
                     self.id(),

@@ -14,11 +14,13 @@ class DrillTest {
     private final ServerLoop loop = ServerLoop.start();
 
     @Test
-    void itsMadeUpItemsReallyFlow() throws IOException {
+    void itsMadeUpItemsReallyFlowUnlessItMustStop() throws IOException {
         StubMember member = StubMember.start("s1");
         try (var network = new Network(loop);
                 var admin = new AdminApi(member.admin())) {
-            assertThat(new Drill(member.self(), network, admin).run()).isGreaterThan(1_000);
+            assertThat(new Drill(member.self(), network, admin).run(() -> false))
+                    .isGreaterThan(1_000);
+            assertThat(new Drill(member.self(), network, admin).run(() -> true)).isZero();
         } finally {
             member.stopServer();
         }

@@ -20,6 +20,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Real servers' doors in front of a cluster that a test controls, for states that a real one passes too quickly. */
@@ -109,7 +111,7 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
-    public void onWarmUp(Runnable drill) {}
+    public void onWarmUp(Consumer<BooleanSupplier> drill) {}
 
     @Override
     public Health health() {

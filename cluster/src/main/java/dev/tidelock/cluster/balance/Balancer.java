@@ -5,6 +5,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.balance.Planner.Tolerance;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Usage;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,7 +210,13 @@ public final class Balancer {
                             catalog.requireServer(entry.getKey()).server().machine(),
                             (_, others) -> Math.min(usable, (others == null ? 0 : others) + CORES_PER_SERVER));
                 });
-        capacities.replaceAll((machine, cores) -> cores * speeds.of(machine));
+        // The servers of a local cluster each count as a machine, and have only their share of the real one.
+        Map<String, Double> shares = catalog.members().stream()
+                .map(Enrolment::server)
+                .filter(Server::sharesMachine)
+                .collect(Collectors.groupingBy(Server::machine, Collectors.summingDouble(Server::cores)));
+        capacities.replaceAll(
+                (machine, cores) -> Math.min(cores, shares.getOrDefault(machine, cores)) * speeds.of(machine));
         return new Picture(
                 catalog,
                 capacities,

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -91,6 +92,22 @@ final class Founding {
      * @param fetch takes the latest catalog that any of some servers has, and returns those that answered
      */
     void findCluster(UnaryOperator<Set<String>> fetch, Consumer<List<String>> found) {
+        var trusted = new CompletableFuture<Boolean>();
+        // One founder's catalog can end the doubt, while the search still waits for another that is cut off.
+        Consumer<String> onIdentified = founder -> {
+            var _ = fetch.apply(Set.of(founder));
+            if (!isInDoubt(view.get())) {
+                trusted.complete(true);
+            }
+        };
+        var _ = calls.background(() -> {
+            search(fetch, onIdentified, found);
+            trusted.complete(true);
+        });
+        var _ = Waiting.result(trusted);
+    }
+
+    private void search(UnaryOperator<Set<String>> fetch, Consumer<String> onIdentified, Consumer<List<String>> found) {
         if (!view.known()
                 && config.expectedServers() > MANY_SERVERS
                 && !config.founders().contains(config.self().peer())) {
@@ -105,9 +122,14 @@ final class Founding {
         for (Duration pause = Follower.MIN_RETRY; isInDoubt(view.get()); pause = Follower.backOff(pause)) {
             long version = view.get().version();
             // Identifying takes a connection of its own, and a thousand servers may be waiting.
-            founders.putAll(identify(config.founders().stream()
+            List<String> unknown = config.founders().stream()
                     .filter(address -> !founders.containsKey(address))
-                    .toList()));
+                    .toList();
+            founders.putAll(calls.answers(unknown, address -> {
+                String id = identify(address);
+                var _ = calls.background(() -> onIdentified.accept(id));
+                return id;
+            }));
             // Counted before the sources are chosen, so that none with a later catalog counts without being asked.
             boolean gathered = config.founders().size() > 1 || 1 + knockers.size() >= config.expectedServers();
             Set<String> sources = sources(founders.values(), version);
@@ -187,11 +209,13 @@ final class Founding {
 
     /** The ids of the servers that answer, by address. */
     Map<String, String> identify(List<String> addresses) {
-        return calls.answers(
-                addresses,
-                address -> address.equals(config.self().peer())
-                        ? transport.serverId()
-                        : Waiting.result(transport.identify(address, Follower.FETCH_TIMEOUT)));
+        return calls.answers(addresses, this::identify);
+    }
+
+    private String identify(String address) {
+        return address.equals(config.self().peer())
+                ? transport.serverId()
+                : Waiting.result(transport.identify(address, Follower.FETCH_TIMEOUT));
     }
 
     void knock(Collection<String> founders) {

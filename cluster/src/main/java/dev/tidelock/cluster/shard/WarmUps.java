@@ -11,6 +11,8 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Prepares a copy for a planned handover, while the old leader still serves. A server that has just started may have
@@ -43,7 +45,7 @@ public final class WarmUps {
     private final Copies copies;
     private final Calls calls;
     private final Tally tally;
-    private volatile Runnable drill = () -> {};
+    private volatile Consumer<BooleanSupplier> drill = _ -> {};
 
     // Guarded by this, so that a second shard's warm-up waits for the first one's drills.
     private Duration drilled = Duration.ZERO;
@@ -56,7 +58,7 @@ public final class WarmUps {
     }
 
     /** See {@link dev.tidelock.cluster.Member#onWarmUp}. */
-    public void setDrill(Runnable action) {
+    public void setDrill(Consumer<BooleanSupplier> action) {
         drill = action;
     }
 
@@ -102,10 +104,13 @@ public final class WarmUps {
     /** At least once. Each drill connects afresh and starts new engines, so the code of a takeover is compiled too. */
     private synchronized void drillFor(Duration budget) {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        while (compiler != null && !compiled && drilled.compareTo(budget) <= 0 && !Waiting.stopping()) {
+        long terms = tally.terms.sum();
+        // A real takeover needs the processor, and warms the same code.
+        BooleanSupplier mustStop = () -> tally.terms.sum() != terms || Waiting.stopping();
+        while (compiler != null && !compiled && drilled.compareTo(budget) <= 0 && !mustStop.getAsBoolean()) {
             long compilingMillis = compiler.getTotalCompilationTime();
             Stopwatch watch = Stopwatch.createStarted();
-            drill.run();
+            drill.accept(mustStop);
             Duration took = watch.elapsed();
             drilled = drilled.plus(took);
             compiled = compiler.getTotalCompilationTime() - compilingMillis <= QUIET_COMPILER * took.toMillis();

@@ -2,7 +2,9 @@ package dev.tidelock.cluster.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Layout.PartPlace;
 import dev.tidelock.cluster.catalog.Shard;
@@ -186,6 +188,32 @@ class BalancerTest {
         world.speeds.clear();
         world.run(TEN_MINUTES);
         assertThat(world.shard(shard.id()).lentTo()).isNull();
+    }
+
+    @Test
+    void aLocalServerIsJudgedByItsShareOfTheCores() {
+        World world = new World(1, 6, 0);
+        world.shares.replaceAll((name, _) -> name.startsWith("manifest") && shardOf(world, name) == 1 ? 1.0 : 0);
+        world.catalog.deployments().stream()
+                .filter(deployment -> world.shares.getOrDefault(deployment.name(), 0.0) == 0)
+                .toList()
+                .forEach(deployment -> world.edit(edit -> edit.put(deployment.at(Deployment.Stage.STOPPED))));
+        world.rate = 300;
+        world.machineCores = 32;
+        world.run(30);
+        assertThat(world.made).isEmpty();
+
+        world.edit(edit -> world.catalog.members().forEach(member -> {
+            Server whole = member.server();
+            Server sharing = new Server(whole.id(), whole.site(), whole.machine(), "", "", "", 1);
+            edit.put(new Enrolment(sharing, Enrolment.State.ACTIVE, "0.2.0"));
+        }));
+        world.run(30);
+
+        assertThat(world.made)
+                .isNotEmpty()
+                .first()
+                .matches(made -> made.decision().from().equals("s0"));
     }
 
     @Test

@@ -63,6 +63,7 @@ final class World {
     Catalog catalog = Catalog.EMPTY;
     double rate;
     double noise = 0.1;
+    int machineCores = 2;
     boolean movesFail;
     double now;
 
@@ -299,7 +300,7 @@ final class World {
         double busy = Math.min(cores, speed);
         double waiting = busy * (0.1 + 0.7 * busy * busy + 1 / speed - 1) * Math.exp(0.3 * random.nextGaussian());
         return new Usage(
-                2,
+                machineCores,
                 busy * Math.exp(0.1 * random.nextGaussian()),
                 0,
                 busy / 4,

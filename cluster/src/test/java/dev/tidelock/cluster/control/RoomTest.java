@@ -22,6 +22,12 @@ class RoomTest {
             deployments::stream, (shard, _) -> shard == SOURCE ? new Space(HELD, HELD) : new Space(0, targetRoom));
 
     @Test
+    void whatJustFitsIsLetIn() {
+        assertThat(room.reserve("a", 1, Map.of(TARGET, targetRoom + 1))).hasSize(1);
+        assertThat(room.reserve("a", 1, Map.of(TARGET, targetRoom))).isEmpty();
+    }
+
+    @Test
     void whatIsUnderWayCountsUntilItEnds() {
         assertThat(List.of("a", "b", "c")).allMatch(this::admits);
         assertThat(room.reserve("d", 1, Map.of(TARGET, HELD)))

@@ -78,7 +78,7 @@ public final class NettyTransport implements Transport {
     private Channel listen(InetSocketAddress at, @Nullable MutualTls tls) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
-                .channel(Sockets.listening())
+                .channelFactory(Sockets.LISTENERS)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
                 .childHandler(new ChannelInitializer<>() {

@@ -34,6 +34,10 @@ final class Pairing {
     private final Map<String, Long> tickets = new HashMap<>();
     private final Set<String> lodgedWith = new HashSet<>();
     private @Nullable Promise promise;
+
+    /** The partner of the last promise, if no other copy has been heard since. The next one need not settle. */
+    private @Nullable String settledWith;
+
     private boolean revoking;
     private long revocation;
     private boolean leaving;
@@ -88,6 +92,12 @@ final class Pairing {
         revocation = host.randomLong();
     }
 
+    void heardInTerm(String from) {
+        if (!from.equals(settledWith)) {
+            settledWith = null;
+        }
+    }
+
     /** To be called at each heartbeat at which the leader has one follower. */
     void want(String partner) {
         long now = host.nowNanos();
@@ -95,9 +105,9 @@ final class Pairing {
             wantedSinceNanos = now;
         }
         wantedNanos = now;
-        List<String> witnesses = promise == null && now - wantedSinceNanos >= SETTLING_NANOS && canPromiseTo(partner)
-                ? witnessesBeside(partner)
-                : List.of();
+        boolean settled = partner.equals(settledWith) || now - wantedSinceNanos >= SETTLING_NANOS;
+        List<String> witnesses =
+                promise == null && settled && canPromiseTo(partner) ? witnessesBeside(partner) : List.of();
         if (!witnesses.isEmpty()) {
             make(partner, witnesses.get(witnessesTried % witnesses.size()));
         }
@@ -163,6 +173,7 @@ final class Pairing {
 
     private void keep(Promise made) {
         promise = made;
+        settledWith = made.partner();
         revoking = false;
         tickets.clear();
         lodgedWith.clear();

@@ -226,6 +226,9 @@ public final class Raft {
         if (!(message instanceof Message.Lodge lodge) || mayHold(from, lodge.promise())) {
             custody.hear(from, message);
         }
+        if (message instanceof InTerm) {
+            pairing.heardInTerm(from);
+        }
         switch (message) {
             case Message.Vouch vouch -> gate.hear(from, vouch);
             case Message.Promising _ -> pairing.hear(from, message);

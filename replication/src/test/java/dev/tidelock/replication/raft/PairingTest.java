@@ -42,6 +42,32 @@ class PairingTest {
     }
 
     @Test
+    void aPairThatOneHasJustRejoinedPromisesAgainAtOnce() {
+        stage.play("crash b");
+        runFor(20, "a");
+        stage.play("start b; deliver");
+        for (int beat = 0; beat < 30 && stage.play("state a b").stream().noneMatch(s -> s.contains("leader")); beat++) {
+            runFor(1, "a b");
+        }
+        runFor(3, "a b");
+
+        stage.play("crash a; drop; start a");
+
+        assertServes("a b");
+    }
+
+    @Test
+    void aHandoverBetweenThePairLeavesTheirPromisesStanding() {
+        stage.play("handover a b; deliver a b w");
+        runFor(1, "a b");
+        assertThat(stage.play("state b")).allMatch(state -> state.contains("leader"));
+
+        stage.play("crash b; drop; start b");
+
+        assertServes("a b");
+    }
+
+    @Test
     void aCopyThatStartedOnAPromiseIsBoundByIt() {
         stage.play("crash b; start b; deliver; start c; deliver a b c; crash a");
         for (int beat = 0; beat < 30; beat++) {

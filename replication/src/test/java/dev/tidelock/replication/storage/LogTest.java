@@ -17,6 +17,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogTest {
     private static final long SEGMENT_BYTES = 1000;
@@ -168,13 +170,19 @@ class LogTest {
         assertThat(recovered).containsExactly(entry(1, 1, 20), entry(2, 2, 20));
     }
 
-    @Test
-    void aFlippedBitInAnyEntryBeforeTheLastBatchIsDamageWhateverTheOutlineSays() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFlippedBitInAnyEntryBeforeTheLastBatchIsDamageWhateverTheOutlineSays(boolean hasOutline) throws IOException {
         writeOneByOne(3);
+        byte[] afterTheWrites = Files.readAllBytes(outline());
         byte[] whole = Files.readAllBytes(segment(1));
         for (int at = 32; at < whole.length - 53; at++) {
             flip(segment(1), whole, at);
-            Files.delete(outline());
+            if (hasOutline) {
+                Files.write(outline(), afterTheWrites);
+            } else {
+                Files.delete(outline());
+            }
             assertThatThrownBy(() -> open(false)).as("byte %s", at).isInstanceOf(DamagedException.class);
             open(true).close();
             assertThat(recovered).isEqualTo(entries(1, (at - 32) / 53));

@@ -5,7 +5,6 @@ import dev.tidelock.net.Loop;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;
@@ -44,10 +43,6 @@ public final class Network implements AutoCloseable {
 
     public EventLoopGroup threads() {
         return threads;
-    }
-
-    public Class<? extends ServerChannel> channelType() {
-        return Sockets.listening();
     }
 
     /** The one of these threads that is calling. */

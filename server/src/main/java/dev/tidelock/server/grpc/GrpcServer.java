@@ -2,6 +2,7 @@ package dev.tidelock.server.grpc;
 
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
@@ -18,7 +19,6 @@ import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
-import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -96,7 +96,7 @@ public final class GrpcServer implements Closeable {
                 .bossEventLoopGroup(network.threads())
                 .workerEventLoopGroup(network.threads())
                 .channelFactory(() -> {
-                    ServerChannel listening = new ReflectiveChannelFactory<>(network.channelType()).newChannel();
+                    ServerChannel listening = Sockets.LISTENERS.newChannel();
                     listening.pipeline().addLast(network.connections(), roundTrips, buffers);
                     return listening;
                 })

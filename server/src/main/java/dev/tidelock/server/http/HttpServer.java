@@ -1,5 +1,6 @@
 package dev.tidelock.server.http;
 
+import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Network;
@@ -50,7 +51,7 @@ public final class HttpServer implements Closeable {
         ChannelGroup channels = new DefaultChannelGroup(network.threads().next(), true);
         ChannelFuture bound = new ServerBootstrap()
                 .group(network.threads())
-                .channel(network.channelType())
+                .channelFactory(Sockets.LISTENERS)
                 .handler(network.connections())
                 .childHandler(new ChannelInitializer<>() {
                     @Override
