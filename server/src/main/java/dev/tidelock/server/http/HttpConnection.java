@@ -170,7 +170,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (answering == null
-                && (event instanceof IdleStateEvent || (event == Connections.CROWDED && arrivals.isEmpty()))) {
+                && (event instanceof IdleStateEvent || (event.equals(Connections.CROWDED) && arrivals.isEmpty()))) {
             var _ = context.close();
         }
     }
