@@ -83,6 +83,28 @@ class ChangeUnderFaultsTest {
         }
     }
 
+    @Test
+    void forceEndsAConnectorThatCannotDrain() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            cluster.deploy("queue", QUEUE, at("in", "b"), at("out", "a"));
+            TestClient in = new TestClient(cluster, "queue", "in");
+            assertThat(in.put(1)).isEqualTo(TestClient.COMPLETED);
+            assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("1");
+            // A discarded part is deaf to its neighbours, like one that does not fit its heap.
+            int shard = cluster.shardOf("queue", "out").id();
+            CompletableFuture<Void> deaf = new CompletableFuture<>();
+            long deployment = parts(cluster, shard).getFirst().deployment();
+            leader(cluster, shard).submit(0, engine -> engine.admin().discard(deployment, () -> deaf.complete(null)));
+            assertThat(deaf).succeedsWithin(TestCluster.PATIENCE);
+            assertThat(in.put(2)).isEqualTo(TestClient.COMPLETED);
+
+            cluster.admin().undeploy(new Undeploy("queue", true));
+
+            cluster.deploy("queue", QUEUE);
+            assertThat(in.put(3)).isEqualTo(TestClient.COMPLETED);
+        }
+    }
+
     private static ClusterException failure(Runnable request) {
         try {
             request.run();

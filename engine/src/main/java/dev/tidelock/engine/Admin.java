@@ -40,6 +40,17 @@ public interface Admin {
      */
     boolean export(long deployment, List<Move> moves, Consumer<Shipment> saved);
 
+    /** Gives what a frozen part has decided, and its neighbours may not know. It is empty if the deployment is not here. */
+    void decisions(long deployment, Consumer<ByteString> saved);
+
+    /**
+     * Ends a frozen part for good, though it is not drained. Its ports get the outcomes of the rounds that were committed,
+     * and its buffers and cells are emptied.
+     *
+     * @param decisions of all the deployment's parts, each asked for after all were frozen
+     */
+    void conclude(long deployment, List<ByteString> decisions, Runnable saved);
+
     /** Drops the buffered items and kept values of a frozen part, and keeps only its clients' marks. */
     void discard(long deployment, Runnable saved);
 

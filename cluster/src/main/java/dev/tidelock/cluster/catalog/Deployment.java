@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * deploy    (none), STOPPED -> INSTALLING -> RETIRING -> RUNNING
  * change    RUNNING -> FREEZING -> REPLACING -> RETIRING -> RUNNING
- * undeploy  RUNNING -> STOPPING -> CLEARING -> STOPPED, or RUNNING -> FORCING -> DISCARDING -> CLEARING -> STOPPED
+ * undeploy  RUNNING -> STOPPING -> CLEARING -> STOPPED
+ * force     RUNNING -> FORCING -> CONCLUDING or DISCARDING, if need be -> CLEARING -> STOPPED
  * give up   INSTALLING -> ABANDONING -> STOPPED
  * move      RUNNING -> MOVING -> SETTLING -> RUNNING, or MOVING -> STAYING -> RUNNING, or MOVING again if it has left
  * refusal   FREEZING, STOPPING, FORCING -> THAWING -> RUNNING
@@ -49,6 +50,9 @@ public record Deployment(
         STAYING("moving"),
         STOPPING("stopping"),
         FORCING("stopping"),
+        /** Ends the rounds that the parts could not finish, and drops what is on its way between them. */
+        CONCLUDING("stopping"),
+        /** Does that too, and drops all items and the kept values of takes. */
         DISCARDING("stopping"),
         CLEARING("stopping"),
         /** Removes what an unfinished install has started, and goes back to the layout before. */

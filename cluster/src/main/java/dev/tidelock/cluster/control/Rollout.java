@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -122,7 +123,12 @@ final class Rollout {
                 order(layout, Orders.THAW);
                 yield deployment.at(Stage.RUNNING);
             }
+            case CONCLUDING -> {
+                conclude(layout);
+                yield deployment.at(Stage.CLEARING);
+            }
             case DISCARDING -> {
+                conclude(layout);
                 order(layout, Orders.DISCARD);
                 yield deployment.at(Stage.CLEARING);
             }
@@ -196,11 +202,18 @@ final class Rollout {
         dropped = Inheritance.undelivered(stocks, layout, writer.definition(layout.id())).stream()
                 .mapToLong(Stock::items)
                 .sum();
-        Stage stage = dropped > 0 || !frozen.drained() ? Stage.DISCARDING : Stage.CLEARING;
+        Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
         return new Deployment(name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null);
     }
 
-    /** What was on its way to a part that is lost never arrives, so only force gets past that. */
+    private void conclude(Layout layout) {
+        List<ByteString> decisions = order(layout, Orders.DECISIONS).stream().map(Orders.Decided::record).toList();
+        calls.all(
+                layout.shards(),
+                shard -> leaders.call(shard, Orders.CONCLUDE, new Orders.Conclusion(target(layout, shard), decisions), ORDER_PATIENCE));
+    }
+
+    /** What is on its way to a part that is lost, or that does not fit its heap, never arrives. Only force gets past that. */
     private Frozen freeze(Deployment deployment) {
         Layout layout = deployment.layout();
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
@@ -210,10 +223,11 @@ final class Rollout {
             parts = order(layout, Orders.FREEZE);
         }
         boolean drained = !anyBusy(parts);
-        if (!drained && !parts.contains(Orders.Drain.LOST) && !parts.contains(Orders.Drain.OUT_OF_STEP)) {
-            throw Waiting.unavailable("a step stayed in doubt for " + DRAIN_PATIENCE.toSeconds() + " s");
-        }
         if (!drained && deployment.stage() != Stage.FORCING) {
+            if (!parts.contains(Orders.Drain.LOST) && !parts.contains(Orders.Drain.OUT_OF_STEP)) {
+                throw Waiting.unavailable("a step stayed in doubt for " + DRAIN_PATIENCE.toSeconds() + " s"
+                        + (deployment.stage() == Stage.STOPPING ? ", which `undeploy --force` would end" : ""));
+            }
             throw refuse(
                     name + " has undelivered items",
                     List.of("they are on their way to a part that is lost"),

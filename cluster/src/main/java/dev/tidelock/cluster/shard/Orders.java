@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -43,6 +44,12 @@ public final class Orders {
         LOST
     }
 
+    /** See {@link Admin#decisions}. */
+    public record Decided(ByteString record) {}
+
+    /** See {@link Admin#conclude}. */
+    public record Conclusion(Target target, List<ByteString> decisions) {}
+
     /** The hindrance is null once the part runs. */
     public record Installed(@Nullable String hindrance) {}
 
@@ -51,6 +58,8 @@ public final class Orders {
     public static final Method<Target, Drain> FREEZE = new Method<>("freeze", Target.class, Drain.class);
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
+    public static final Method<Target, Decided> DECISIONS = new Method<>("decisions", Target.class, Decided.class);
+    public static final Method<Conclusion, Boolean> CONCLUDE = new Method<>("conclude", Conclusion.class, Boolean.class);
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
     public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
 
@@ -84,6 +93,12 @@ public final class Orders {
         calls.serve(
                 RETIRE,
                 target -> obey(target, (admin, done) -> admin.retire(target.deployment(), () -> done.complete(true))));
+        calls.serve(
+                DECISIONS,
+                target -> obey(target, (admin, done) -> admin.decisions(target.deployment(), record -> done.complete(new Decided(record)))));
+        calls.serve(
+                CONCLUDE,
+                order -> obey(order.target(), (admin, done) -> admin.conclude(order.target().deployment(), order.decisions(), () -> done.complete(true))));
         calls.serve(
                 DISCARD,
                 target -> obey(target, (admin, done) -> admin.discard(target.deployment(), () -> done.complete(true))));

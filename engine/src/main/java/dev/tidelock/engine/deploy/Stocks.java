@@ -114,7 +114,15 @@ public final class Stocks {
                 stored.ledgers()
                         .forEach(ledger ->
                                 out.accept(new Effect.Done(stored.index(), ledger.lane(), ledger.nextSeq() - 1)));
-            } else if (stored.holdsValue()) {
+            }
+        }
+        empty(part, out);
+    }
+
+    /** Drops what the buffers and cells hold. */
+    public static void empty(PartStore part, Consumer<Effect> out) {
+        for (EndStore stored : part.ends()) {
+            if (stored.holdsValue()) {
                 out.accept(new Effect.Use(stored.index(), 0, 0, 0, null, null));
             } else if (stored.items().size() > 0) {
                 out.accept(new Effect.Restart(stored.index(), stored.items().end()));

@@ -17,7 +17,9 @@ import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.deploy.Arrivals;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.deploy.Stocks;
+import dev.tidelock.engine.deploy.Verdicts;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.move.Moves;
@@ -195,6 +197,22 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             context.afterCommit(() -> saved.accept(shipment));
         }
         return shipment != null;
+    }
+
+    @Override
+    public void decisions(long deployment, Consumer<ByteString> saved) {
+        AssembledPart part = parts.get(deployment);
+        ByteString decisions = part == null ? ByteString.EMPTY : Verdicts.of(part.store);
+        context.afterCommit(() -> saved.accept(decisions));
+    }
+
+    @Override
+    public void conclude(long deployment, List<ByteString> decisions, Runnable saved) {
+        change(deployment, saved, part -> {
+            part.enter(Stage.DISCARDED);
+            new Verdicts(decisions).apply(part.store, part.live::write);
+            Stocks.empty(part.store, part.live::write);
+        });
     }
 
     @Override

@@ -52,6 +52,12 @@ public final class EndStore {
         return first != null && first.lane() == lane ? first : requireNonNull(ledgers.get(lane));
     }
 
+    /** Whether this is a port, and that is the next operation of one of its clients. */
+    public boolean isNext(int lane, long seq) {
+        Ledger ledger = ledgers.get(lane);
+        return ledger != null && ledger.nextSeq() == seq;
+    }
+
     /** False once its client has been erased. */
     public boolean holds(Ledger ledger) {
         return ledger.equals(ledgers.get(ledger.lane()));

@@ -200,6 +200,11 @@ final class Lockstep {
         return open(port, port + "-client");
     }
 
+    /** After an undeploy. */
+    Service openClosed(String port) {
+        return new Service(this, port, plan.parts().getFirst().deployment());
+    }
+
     Service resume(String port, String client) {
         return new Service(this, port, client, true);
     }

@@ -6,7 +6,9 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import dev.tidelock.engine.Opening;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A scripted client's session. It notes what it hears as text, such as {@code "2 completed"}. */
@@ -24,6 +26,13 @@ final class Service implements Caller {
     Service(Lockstep cluster, String port, String client, boolean resume) {
         this.cluster = cluster;
         this.session = cluster.hostOf(port).engine.open(World.NAME, port, client, resume, this);
+    }
+
+    /** The port's usual client, on a port that runs no more. */
+    Service(Lockstep cluster, String port, long deployment) {
+        this.cluster = cluster;
+        Opening opening = new Opening(false, Opening.ANY_GENERATION, OptionalLong.empty());
+        this.session = cluster.hostOf(port).engine.admin().openClosed(deployment, port, port + "-client", opening, this);
     }
 
     static Value item(long number) {
