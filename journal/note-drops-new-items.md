@@ -9,4 +9,4 @@
 
 **Fix.** A line that was written had been settled, so a note that names a `seq` which the name has not reached is of another history, and is deleted.
 
-**Test.** Only the script so far.
+**Test.** `WrittenItemsTest`.

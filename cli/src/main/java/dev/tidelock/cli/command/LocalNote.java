@@ -17,12 +17,20 @@ final class LocalNote {
     private final Path file;
 
     LocalNote(String kind, String... subject) {
-        String state = Strings.emptyToNull(System.getenv("XDG_STATE_HOME"));
-        String home = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
-        folder = (state == null ? Path.of(home, ".local/state") : Path.of(state)).resolve("tidelock/" + kind);
+        this(stateFolder().resolve("tidelock/" + kind), subject);
+    }
+
+    LocalNote(Path folder, String... subject) {
+        this.folder = folder;
         file = folder.resolve(Hashing.sha256()
                 .hashString(String.join("\n", subject), StandardCharsets.UTF_8)
                 .toString());
+    }
+
+    private static Path stateFolder() {
+        String state = Strings.emptyToNull(System.getenv("XDG_STATE_HOME"));
+        String home = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
+        return state == null ? Path.of(home, ".local/state") : Path.of(state);
     }
 
     Path folder() {

@@ -41,11 +41,15 @@ final class WrittenItems {
     private final Queue<Key> latest = EvictingQueue.create(2 * SessionOptions.MAX_WINDOW);
 
     WrittenItems(PortReader reader) {
-        note = new LocalNote("takes", reader.port(), reader.client());
+        this(new LocalNote("takes", reader.port(), reader.client()), reader.nextSeqAtOpen(), reader.doneAtOpen());
+    }
+
+    WrittenItems(LocalNote note, long nextSeq, long done) {
+        this.note = note;
         try {
             earlier = new HashSet<>(note.read());
             // A cluster that is made anew gives the same steps again, but has not settled those numbers yet.
-            if (earlier.stream().anyMatch(key -> seq(key) >= reader.nextSeqAtOpen())) {
+            if (earlier.stream().anyMatch(key -> seq(key) >= nextSeq)) {
                 earlier.clear();
                 note.delete();
             }
@@ -53,7 +57,7 @@ final class WrittenItems {
             throw new UncheckedIOException(e);
         }
         noted = !earlier.isEmpty();
-        earlier.removeIf(key -> seq(key) <= reader.doneAtOpen());
+        earlier.removeIf(key -> seq(key) <= done);
     }
 
     private static long seq(String key) {
