@@ -14,4 +14,4 @@ part has its stored state and no regions, so it can be counted and undeployed.
 
 **Tests.** `FootprintTest`, `HeapQuartersTest` and `MemoryTest.aPartThatDoesNotFit…`. The folder that 0.2.0 left starts, the neighbour's item is taken, and the wide connectors are undeployed.
 
-**Left open.** A sleeping part with a step in doubt, or with items on their way to another shard, cannot be undeployed until it gets a larger heap.
+A sleeping part with a step in doubt could not be undeployed [at first](force-refused-in-doubt.md).

@@ -6,7 +6,8 @@
 
 **Cause.** The commands of 0.1.0 and 0.2.0 reject a reply with a field that they do not know, and 0.2.0 added `answeredBy` and `servers[].version`.
 
-**Why it is open.** Both releases send the same request, and neither names itself. Leaving the fields out unless they are asked for would mend
-0.1.0's command by breaking 0.2.0's, and every program that reads them. Use the command of the servers' release.
+**Why it is open.** No server can give both releases what they were promised. Their sources send the same gRPC request through the same version of gRPC, with no header
+but the token, and their connections begin with the same bytes. So both get one reply. With the fields, 0.1.0's command fails. Without them, 0.2.0's shows no versions,
+and a program that reads these documented fields through its libraries breaks. Use the command of the servers' release.
 
 **What was done.** This release's commands ignore unknown fields, so it cannot recur (`ClusterOptionTest`).

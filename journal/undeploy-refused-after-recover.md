@@ -22,4 +22,4 @@ The count of dropped items leaves out those that were on their way.
 
 ## What is left, and what was set aside
 
-With no part lost, a step in doubt still holds up a forced undeploy, which would otherwise part it.
+With no part lost, a step in doubt still held up a forced undeploy. That was [fixed later](force-refused-in-doubt.md).

@@ -207,10 +207,16 @@ final class Rollout {
     }
 
     private void conclude(Layout layout) {
-        List<ByteString> decisions = order(layout, Orders.DECISIONS).stream().map(Orders.Decided::record).toList();
+        List<ByteString> decisions = order(layout, Orders.DECISIONS).stream()
+                .map(Orders.Decided::record)
+                .toList();
         calls.all(
                 layout.shards(),
-                shard -> leaders.call(shard, Orders.CONCLUDE, new Orders.Conclusion(target(layout, shard), decisions), ORDER_PATIENCE));
+                shard -> leaders.call(
+                        shard,
+                        Orders.CONCLUDE,
+                        new Orders.Conclusion(target(layout, shard), decisions),
+                        ORDER_PATIENCE));
     }
 
     /** What is on its way to a part that is lost, or that does not fit its heap, never arrives. Only force gets past that. */

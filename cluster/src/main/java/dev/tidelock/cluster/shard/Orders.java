@@ -59,7 +59,8 @@ public final class Orders {
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
     public static final Method<Target, Decided> DECISIONS = new Method<>("decisions", Target.class, Decided.class);
-    public static final Method<Conclusion, Boolean> CONCLUDE = new Method<>("conclude", Conclusion.class, Boolean.class);
+    public static final Method<Conclusion, Boolean> CONCLUDE =
+            new Method<>("conclude", Conclusion.class, Boolean.class);
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
     public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
 
@@ -95,10 +96,16 @@ public final class Orders {
                 target -> obey(target, (admin, done) -> admin.retire(target.deployment(), () -> done.complete(true))));
         calls.serve(
                 DECISIONS,
-                target -> obey(target, (admin, done) -> admin.decisions(target.deployment(), record -> done.complete(new Decided(record)))));
+                target -> obey(
+                        target,
+                        (admin, done) ->
+                                admin.decisions(target.deployment(), record -> done.complete(new Decided(record)))));
         calls.serve(
                 CONCLUDE,
-                order -> obey(order.target(), (admin, done) -> admin.conclude(order.target().deployment(), order.decisions(), () -> done.complete(true))));
+                order -> obey(
+                        order.target(),
+                        (admin, done) -> admin.conclude(
+                                order.target().deployment(), order.decisions(), () -> done.complete(true))));
         calls.serve(
                 DISCARD,
                 target -> obey(target, (admin, done) -> admin.discard(target.deployment(), () -> done.complete(true))));

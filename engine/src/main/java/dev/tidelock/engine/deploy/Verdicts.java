@@ -77,7 +77,8 @@ public final class Verdicts {
         Effect.Use use = held.use();
         EndStore end = part.ends().get(firstEnd + use.end());
         if (end.isNext(use.lane(), held.index())) {
-            out.accept(new Effect.Use(end.index(), use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal()));
+            out.accept(
+                    new Effect.Use(end.index(), use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal()));
         }
     }
 }

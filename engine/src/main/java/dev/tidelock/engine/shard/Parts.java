@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Delivery;
@@ -17,7 +18,6 @@ import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.deploy.Arrivals;
-import com.google.protobuf.ByteString;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.deploy.Verdicts;
 import dev.tidelock.engine.end.OwnEnd;

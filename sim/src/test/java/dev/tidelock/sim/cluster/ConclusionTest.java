@@ -48,8 +48,8 @@ class ConclusionTest {
 
     /** Returns whether the parts could not finish their rounds. */
     private static boolean undeploy(Fault fault, int victim, int moment) {
-        Lockstep cluster = new Lockstep(
-                "(in, x, y, a, b) { sync(a, b) sync(in, x) sync(in, y) }", "a=1 b=1 in=0 x=1 y=2");
+        Lockstep cluster =
+                new Lockstep("(in, x, y, a, b) { sync(a, b) sync(in, x) sync(in, y) }", "a=1 b=1 in=0 x=1 y=2");
         long deployment = cluster.host(0).engine.admin().report().getFirst().deployment();
         Service in = cluster.open("in");
         List<Service> readers = List.of(cluster.open("x"), cluster.open("y"));
@@ -77,7 +77,8 @@ class ConclusionTest {
             order(cluster, admin -> admin.decisions(deployment, decisions::add));
             assertThat(decisions).hasSize(SHARDS);
             // The catalog's leader may fail when only some parts have the order.
-            IntStream.range(0, attempt).forEach(shard -> cluster.host(shard).engine.admin().conclude(deployment, decisions, () -> {}));
+            IntStream.range(0, attempt)
+                    .forEach(shard -> cluster.host(shard).engine.admin().conclude(deployment, decisions, () -> {}));
         }
         order(cluster, admin -> assertThat(admin.report()).allMatch(part -> part.drained() && part.inDoubt() == 0));
         order(cluster, admin -> admin.retire(deployment, () -> {}));
@@ -93,13 +94,16 @@ class ConclusionTest {
             cluster.run(20);
             assertThat(reader.taken)
                     .as(port + ", " + context)
-                    .isEqualTo(IntStream.range(0, writer.completions()).mapToObj(Service::item).toList());
+                    .isEqualTo(IntStream.range(0, writer.completions())
+                            .mapToObj(Service::item)
+                            .toList());
         }
         return !frozen.stream().allMatch(PartReport::drained);
     }
 
     private static void order(Lockstep cluster, Consumer<Admin> order) {
-        IntStream.range(0, SHARDS).forEach(shard -> order.accept(cluster.host(shard).engine.admin()));
+        IntStream.range(0, SHARDS)
+                .forEach(shard -> order.accept(cluster.host(shard).engine.admin()));
         cluster.run(50);
     }
 }

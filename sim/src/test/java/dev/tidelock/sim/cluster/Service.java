@@ -1,12 +1,12 @@
 package dev.tidelock.sim.cluster;
 
 import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
-import dev.tidelock.engine.Opening;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ final class Service implements Caller {
     Service(Lockstep cluster, String port, long deployment) {
         this.cluster = cluster;
         Opening opening = new Opening(false, Opening.ANY_GENERATION, OptionalLong.empty());
-        this.session = cluster.hostOf(port).engine.admin().openClosed(deployment, port, port + "-client", opening, this);
+        this.session =
+                cluster.hostOf(port).engine.admin().openClosed(deployment, port, port + "-client", opening, this);
     }
 
     static Value item(long number) {

@@ -1,0 +1,42 @@
+package dev.tidelock.cli.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.client.Outcome;
+import dev.tidelock.client.Payload;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WrittenItemsTest {
+    private static final Outcome.Completed FIRST = new Outcome.Completed(1, 7, false, Payload.json("1"));
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void writeALineAndFailToSayDone() throws IOException {
+        WrittenItems run = runAt(1);
+        run.add(FIRST);
+        run.conclude(false);
+    }
+
+    @Test
+    void theNextRunSkipsThatLine() {
+        assertThat(runAt(2).wasWrittenEarlier(FIRST)).isTrue();
+    }
+
+    @Test
+    void noRunSkipsTheSameItemOfAClusterThatWasMadeAnew() {
+        assertThat(runAt(1).wasWrittenEarlier(FIRST)).isFalse();
+        assertThat(runAt(2).wasWrittenEarlier(FIRST))
+                .as("after a run that took it and was killed")
+                .isFalse();
+    }
+
+    private WrittenItems runAt(long nextSeq) {
+        return new WrittenItems(new LocalNote(folder, "q/out", "billing"), nextSeq, 0);
+    }
+}
