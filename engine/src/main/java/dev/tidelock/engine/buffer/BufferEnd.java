@@ -99,7 +99,7 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
-    protected boolean isKnown() {
+    public boolean isKnown() {
         return twin != null
                 && twin.uses == 0
                 && twin.reserved == 0

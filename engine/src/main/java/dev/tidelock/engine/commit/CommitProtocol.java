@@ -66,7 +66,8 @@ public final class CommitProtocol {
         }
         RoundId round = Wire.roundId(region, notice.getRound());
         switch (notice.getKind()) {
-            case VOTE -> coordinator.vote(round, route.getFirst(), notice.getPrefix(), notice.getParticipantTerm());
+            case VOTE -> coordinator.vote(round, route.getFirst(), notice);
+            case LOOK -> participant.lookAgain(round, notice.getMayBind(), route.reversed());
             case DECISION -> participant.decided(round, notice.getPrefix(), route.reversed());
             case ACKNOWLEDGEMENT -> coordinator.acknowledge(round, route.getFirst());
             case QUESTION -> coordinator.answer(round, route.reversed());

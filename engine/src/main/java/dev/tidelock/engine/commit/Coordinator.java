@@ -8,6 +8,7 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.VoteTiming;
+import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
@@ -49,6 +50,7 @@ public final class Coordinator {
     private final Relay relay;
     private final Decisions decisions;
     private final EarlyVotes earlyVotes;
+    private final SecondLooks looks;
     private final Map<Long, Round> undecided = new LinkedHashMap<>();
 
     /** Rounds that fell short. Their mirrors stay broken until the fragment has let go too, and offered afresh. */
@@ -77,6 +79,7 @@ public final class Coordinator {
         this.goOn = region::schedule;
         this.decisions = new Decisions(region, topology, relay, () -> pausing);
         this.earlyVotes = new EarlyVotes(region, relay);
+        this.looks = new SecondLooks(region, topology, relay);
         this.context = region.context;
         this.closeRounds = new Chore(context.reporting::add, this::closeRounds);
         this.watch = new Chore(context.timers.afterMillis(10), this::watch);
@@ -84,6 +87,7 @@ public final class Coordinator {
 
     public boolean hasRoom() {
         return !pausing
+                && !looks.holdsBack()
                 && stepsInFlight < STEPS_IN_FLIGHT
                 && holdsInFlight < HOLDS_IN_FLIGHT
                 && bytesInFlight < BYTES_IN_FLIGHT
@@ -112,13 +116,16 @@ public final class Coordinator {
     public void addStep(Round round, List<Hold> holds) {
         bytesInFlight -= round.bytes;
         long heldBefore = round.heldBytes();
+        boolean mayRelyOnAbsence = false;
         for (Hold hold : holds) {
             LiveEnd end = hold.end();
+            mayRelyOnAbsence |= Sight.mayBeAbsence(hold);
             if (end.isHeld() && end.lastRound != round.id.number()) {
                 round.predecessors.add(requireNonNull(undecided.get(end.lastRound)));
             }
         }
         round.add(holds);
+        looks.stepAdded(round, mayRelyOnAbsence);
         bytesInFlight += round.bytes;
         region.part.rounds.add(round.heldBytes() - heldBefore);
         round.steps++;
@@ -126,14 +133,18 @@ public final class Coordinator {
         holdsInFlight += holds.size();
     }
 
-    /** @param earlyTerm the participant's term if it has not saved its share yet, and otherwise 0 */
-    void vote(RoundId id, int participant, int prefix, long earlyTerm) {
+    void vote(RoundId id, int participant, Messages.Notice vote) {
         Round round = isOwn(id) ? undecided.get(id.number()) : null;
         Piece piece = topology.piece(participant);
         if (round != null && piece != null && round.yetToVote.remove(piece)) {
-            piece.votes.voted(context.nowNanos - round.startNanos);
+            piece.votes.voted(context.nowNanos - round.askedNanos);
             stopWaitingFor(round, piece);
-            cut(round, prefix);
+            cut(round, vote.getPrefix());
+            if (vote.hasLook()) {
+                looks.heard(round, piece, vote.getPrefix(), vote.getLook());
+            }
+            // A participant names its term only if it has not saved its share yet.
+            long earlyTerm = vote.getParticipantTerm();
             if (earlyTerm > 0) {
                 round.earlyParticipants.put(piece, earlyTerm);
                 dropFencedVotes(round);
@@ -212,7 +223,7 @@ public final class Coordinator {
     }
 
     private Round open() {
-        Round round = new Round(context.newRound(region.id, region.part.self), context.nowNanos);
+        Round round = new Round(context.newRound(region.id, region.part.self), context.nowNanos, context.ticket());
         undecided.put(round.id.number(), round);
         opened.add(round);
         context.count(Counter.ROUNDS);
@@ -230,6 +241,9 @@ public final class Coordinator {
                 round.prefix = 0;
             }
         }
+        if (round.prefix > 0 && round.yetToVote.isEmpty()) {
+            ready &= looks.settle(round, ready);
+        }
         return ready || round.prefix == 0;
     }
 
@@ -242,9 +256,7 @@ public final class Coordinator {
         region.part.rounds.add(-round.heldBytes());
         bytesInFlight -= round.bytes;
         releaseRoom(round);
-        if (round.endLease(context.nowNanos)) {
-            context.count(Counter.LAPSED_ROUNDS);
-        }
+        looks.letOthersGo(round);
         int committedHolds = commitSteps(round);
         decisions.announce(
                 round.id,
@@ -262,13 +274,14 @@ public final class Coordinator {
 
     /** Commits the prefix, cutting it where a reserved take has gone meanwhile. Returns how many holds that used. */
     private int commitSteps(Round round) {
+        long instantTicket = round.placesNoted ? round.instant.latestTicket() : context.ticket();
         int first = 0;
         for (int place = 0; place < Math.min(round.prefix, round.steps); place++) {
             int past = first;
             while (past < round.holds.size() && round.holds.get(past).step() == place) {
                 past++;
             }
-            if (!commitStep(round.id, round.holds.subList(first, past))) {
+            if (!commitStep(round, round.holds.subList(first, past), instantTicket)) {
                 round.prefix = place;
                 break;
             }
@@ -277,9 +290,9 @@ public final class Coordinator {
         return first;
     }
 
-    private boolean commitStep(RoundId round, List<Hold> holds) {
+    private boolean commitStep(Round round, List<Hold> holds, long instantTicket) {
         for (Hold hold : holds) {
-            if (hold.role() == Hold.Role.ROOM && !((OwnEnd) hold.end()).hasRoomFor(round)) {
+            if (hold.role() == Hold.Role.ROOM && !((OwnEnd) hold.end()).hasRoomFor(round.id)) {
                 return false;
             }
         }
@@ -287,7 +300,9 @@ public final class Coordinator {
             LiveEnd end = hold.end();
             if (hold.role() == Hold.Role.ROOM) {
                 OwnEnd sink = (OwnEnd) end;
-                sink.fire(sink.sink(hold.step(), hold.stepId(), hold.value()));
+                long usedTicket = Math.max(sink.history.usedTicket, instantTicket);
+                sink.fire(Hold.use(sink, round.places.choose(sink), hold.step(), hold.stepId(), hold.value(), null));
+                sink.history.usedTicket = usedTicket;
                 continue;
             }
             if (hold.role() == Hold.Role.USE) {
@@ -349,6 +364,7 @@ public final class Coordinator {
         int hops = 0;
         for (Round round : opened) {
             relay.forward(round.close());
+            looks.closed(round);
             if (round.shares.isEmpty()) {
                 reconsider();
             }
@@ -368,10 +384,13 @@ public final class Coordinator {
 
     private void watch() {
         for (Round round : undecided.values()) {
-            long ageNanos = context.nowNanos - round.startNanos;
+            long ageNanos = context.nowNanos - round.askedNanos;
             if (ageNanos > ROOM_WAIT_NANOS && !round.expectedRoom.isEmpty()) {
                 round.expectedRoom.clear();
                 reconsider();
+            }
+            if (round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
+                looks.letOthersGo(round);
             }
             if (VoteTiming.isHopeless(ageNanos)) {
                 cut(round, 0);
@@ -383,7 +402,7 @@ public final class Coordinator {
             }
         }
         for (Round round : List.copyOf(fallen.values())) {
-            if (VoteTiming.isHopeless(context.nowNanos - round.startNanos)) {
+            if (VoteTiming.isHopeless(context.nowNanos - round.askedNanos)) {
                 fallen.remove(round.id.number());
                 List.copyOf(round.shares.keySet()).forEach(piece -> releaseFallen(round, piece));
             }

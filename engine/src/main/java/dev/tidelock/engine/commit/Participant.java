@@ -35,7 +35,7 @@ final class Participant {
     private static final int PATIENT_PERIODS = 5;
 
     private static final class Prepared {
-        final Effect.Prepare record;
+        Effect.Prepare record;
         final List<Hold> holds = new ArrayList<>();
 
         /** Earlier rounds that hold some of the same ends. Their steps must be applied first. */
@@ -45,6 +45,11 @@ final class Participant {
         boolean voted;
 
         boolean inherited;
+
+        final Sight sight;
+
+        /** What it saw when it was prepared, for its vote. */
+        Messages.@Nullable Look look;
 
         /** Whether a whole period of asking has passed since it voted. */
         boolean old;
@@ -60,6 +65,7 @@ final class Participant {
 
         Prepared(Effect.Prepare record) {
             this.record = record;
+            this.sight = new Sight(record.round(), holds);
         }
     }
 
@@ -100,6 +106,7 @@ final class Participant {
             return;
         }
         context.count(Counter.PREPARES);
+        share.look = share.sight.look(context.ticket());
         region.part.write(share.record);
         inDoubt.put(round, share);
         ask.schedule();
@@ -114,6 +121,23 @@ final class Participant {
                 }
             });
         }
+    }
+
+    /** The vote waits for a commit, or a deposed leader could miss a request that its successor has saved. */
+    void lookAgain(RoundId round, boolean mayBind, List<Integer> routeBack) {
+        Prepared share = inDoubt.get(round);
+        Messages.Notice.Builder vote = Wire.notice(Messages.Notice.Kind.VOTE, round, routeBack, 0);
+        if (share != null && !share.inherited && share.decisionRoute == null) {
+            Sight.Finding finding = share.sight.lookAgain(mayBind);
+            vote.setPrefix(finding.prefix()).setLook(finding.look());
+            if (finding.look().getBound()) {
+                context.count(Counter.LATE_BINDINGS);
+                List<Effect.SavedHold> holds = share.holds.stream().map(Participant::saved).toList();
+                share.record = new Effect.Prepare(round, share.record.route(), holds);
+                region.part.write(share.record);
+            }
+        }
+        context.afterCommit(() -> relay.send(vote.build(), false));
     }
 
     /** Takes up the holds of a share that an earlier leader prepared. */
@@ -195,15 +219,18 @@ final class Participant {
 
     private void vote(Prepared share, int prefix, long earlyTerm, boolean votesLast) {
         share.voted = true;
-        relay.send(
-                Wire.notice(
-                                Messages.Notice.Kind.VOTE,
-                                share.record.round(),
-                                share.record.route().reversed(),
-                                prefix)
-                        .setParticipantTerm(earlyTerm)
-                        .build(),
-                !votesLast);
+        Messages.Notice.Builder vote = Wire.notice(
+                        Messages.Notice.Kind.VOTE, share.record.round(), share.record.route().reversed(), prefix)
+                .setParticipantTerm(earlyTerm);
+        if (share.look != null) {
+            vote.setLook(share.look);
+        }
+        relay.send(vote.build(), !votesLast);
+    }
+
+    private static Effect.SavedHold saved(Hold hold) {
+        Effect.Use use = ((OwnEnd) hold.end()).effect(hold);
+        return new Effect.SavedHold(hold.step(), hold.index(), hold.role() == Hold.Role.REASON, use);
     }
 
     private int holdLongestPrefix(Prepared share, Needs needs, List<Messages.Need> wanted) {
@@ -218,10 +245,7 @@ final class Participant {
             // A step is judged whole, on the state before it.
             if (next + 1 == wanted.size() || wanted.get(next + 1).getStep() != need.getStep()) {
                 for (Hold met : step) {
-                    Effect.Use use = ((OwnEnd) met.end()).effect(met);
-                    share.record
-                            .holds()
-                            .add(new Effect.SavedHold(met.step(), met.index(), met.role() == Hold.Role.REASON, use));
+                    share.record.holds().add(saved(met));
                     acquire(share, met);
                 }
                 step.clear();

@@ -2,7 +2,6 @@ package dev.tidelock.engine.commit;
 
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
-import dev.tidelock.engine.end.Lease;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.link.Wire;
@@ -19,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A run of steps that this shard is to decide. It is open for more steps until the end of the turn. */
@@ -35,16 +33,25 @@ public final class Round {
     private static final int MOST_OWN_BYTES = 4 << 20;
 
     final RoundId id;
-    final long startNanos;
 
-    /** The longest of its participants' leases, as they were when it closed. */
-    private long leaseNanos = Lease.SHORTEST_NANOS;
+    /** When the votes were last asked for. */
+    long askedNanos;
 
-    /** The first step that may rely on the absence of a request, and so on the {@link Lease}. */
-    private int firstLeasedStep = WHOLE;
+    long askedTicket;
 
     /** In the order of their steps. */
     final List<Hold> holds = new ArrayList<>();
+
+    final OneInstant instant;
+
+    /** Of the coordinator's own ends. */
+    final Sight sight;
+
+    final Places places = new Places();
+    boolean placesNoted;
+
+    /** How often it has asked again because of what came or went at its own sinks. */
+    int placesMissed;
 
     /** Earlier rounds that hold some of the same ends. This one is void unless they commit in full. */
     final Set<Round> predecessors = new LinkedHashSet<>();
@@ -76,9 +83,12 @@ public final class Round {
     private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
     private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
 
-    Round(RoundId id, long startNanos) {
+    Round(RoundId id, long startNanos, long startTicket) {
         this.id = id;
-        this.startNanos = startNanos;
+        this.askedNanos = startNanos;
+        this.askedTicket = startTicket;
+        this.instant = new OneInstant(startTicket);
+        this.sight = new Sight(id, holds);
     }
 
     boolean hasRoom(boolean onCredit) {
@@ -102,15 +112,9 @@ public final class Round {
         return prefix < steps;
     }
 
-    /** Gives up the steps that rely on an absence if the lease has run out. Returns whether there were any. */
-    boolean endLease(long nowNanos) {
-        if (firstLeasedStep >= prefix) {
-            return false;
-        }
-        boolean lapsed = nowNanos - startNanos > leaseNanos;
-        leases().forEach(lease -> lease.roundEnded(startNanos, nowNanos, lapsed));
-        prefix = lapsed ? firstLeasedStep : prefix;
-        return lapsed;
+    void notePlaces() {
+        placesNoted = true;
+        places.note(holds);
     }
 
     /** A step is judged on the state before it, and may both use an end and rely on it. */
@@ -121,9 +125,6 @@ public final class Round {
 
     private void add(Hold hold) {
         LiveEnd end = hold.end();
-        if (mayRelyOnAbsence(hold)) {
-            firstLeasedStep = Math.min(firstLeasedStep, hold.step());
-        }
         if (!end.piece.isOwn()) {
             shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
                     .addNeeds(need(hold));
@@ -144,9 +145,6 @@ public final class Round {
         if (!expectedRoom.isEmpty()) {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
         }
-        if (firstLeasedStep != WHOLE) {
-            leases().forEach(lease -> leaseNanos = Math.max(leaseNanos, lease.nanos(startNanos)));
-        }
         yetToVote.addAll(shares.keySet());
         Messages.Prepare.Builder prepare =
                 Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
@@ -157,19 +155,6 @@ public final class Round {
         shares.values().forEach(Messages.Needs.Builder::clear);
         cargo.clear();
         return prepare.setRound(Wire.round(id)).build();
-    }
-
-    /** A round without participants waits only for its predecessors, and has the lease of its own fragment. */
-    private Stream<Lease> leases() {
-        Stream<Piece> pieces = shares.isEmpty() ? Stream.of(holds.getFirst().end().piece) : shares.keySet().stream();
-        return pieces.map(piece -> piece.votes.lease);
-    }
-
-    /** Whether another fragment's lossy port has a take is settled only there. */
-    private static boolean mayRelyOnAbsence(Hold hold) {
-        LiveEnd end = hold.end();
-        boolean wholeEnd = hold.role() == Hold.Role.REASON && hold.lane() == null;
-        return end.kind().port() && (wholeEnd || (end.definition.lossy() && !end.piece.isOwn()));
     }
 
     private Messages.Need need(Hold hold) {

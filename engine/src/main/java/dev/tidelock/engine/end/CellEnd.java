@@ -39,7 +39,7 @@ public final class CellEnd extends OwnEnd {
 
     /** A step that only lacks memory is no reason to lose an item. */
     @Override
-    protected boolean isKnown() {
+    public boolean isKnown() {
         return !weight.isOverLimit();
     }
 

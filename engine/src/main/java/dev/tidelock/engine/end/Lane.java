@@ -28,6 +28,11 @@ public abstract class Lane {
     private long free;
     private long sinceBeforeHolds;
 
+    /** The positions below this were there at {@code datedTicket}. */
+    private long datedLimit = Long.MIN_VALUE;
+
+    private long datedTicket;
+
     // Kept by the region's offers: the parent knows of the positions below this index.
     public long offered = Long.MIN_VALUE;
     public boolean unreported;
@@ -58,10 +63,23 @@ public abstract class Lane {
         return cursor > position();
     }
 
+    /** A time since which that position has been there. Like a change in a {@link History}, it is dated when asked for. */
+    public long thereSince(long index, long nowTicket) {
+        if (index >= datedLimit) {
+            datedLimit = limit();
+            datedTicket = nowTicket;
+        }
+        return datedTicket;
+    }
+
     /** To be called after the position or the limit has moved. */
     public void refresh() {
         boolean wasFree = isFree();
+        long before = cursor;
         recount();
+        if (wasFree != isFree() || (wasFree && before != cursor)) {
+            end.history.stirs++;
+        }
         if (wasFree != isFree()) {
             if (wasFree) {
                 end.unlist(this);
@@ -101,6 +119,7 @@ public abstract class Lane {
             end.unlist(this);
         }
         cursor = index + 1;
+        end.history.advances++;
         recount();
         if (isFree()) {
             end.list(this);
@@ -121,7 +140,9 @@ public abstract class Lane {
 
     private void recount() {
         cursor = Math.max(cursor, position());
-        long nowFree = Math.max(0, limit() - cursor);
+        long limit = limit();
+        datedLimit = Math.min(datedLimit, limit);
+        long nowFree = Math.max(0, limit - cursor);
         end.free += nowFree - free;
         free = nowFree;
     }

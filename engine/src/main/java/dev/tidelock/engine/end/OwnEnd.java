@@ -52,7 +52,7 @@ public abstract class OwnEnd extends LiveEnd {
     }
 
     /** Whether the end is truly as it looks, and will stay so for a step that relies on it. */
-    protected boolean isKnown() {
+    public boolean isKnown() {
         return true;
     }
 
@@ -104,6 +104,7 @@ public abstract class OwnEnd extends LiveEnd {
      * @param durable whether it is saved already, so that answers need not wait for this turn's record
      */
     public void applied(Hold use, Effect.Use effect, boolean durable) {
+        history.usedTicket = region.context.ticket();
         flowed++;
         flowedBytes += use.value() == null ? 0 : use.value().size();
         contentUnreported = true;

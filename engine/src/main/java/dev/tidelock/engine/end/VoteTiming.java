@@ -17,8 +17,6 @@ public final class VoteTiming {
     private static final long SHORTEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long LONGEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    public final Lease lease = new Lease();
-
     private long usualNanos = FIRST_GUESS_NANOS;
     private boolean hasVoted;
     private int overdueRounds;

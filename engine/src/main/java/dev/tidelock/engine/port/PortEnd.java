@@ -101,7 +101,7 @@ public final class PortEnd extends OwnEnd {
     }
 
     @Override
-    protected boolean isKnown() {
+    public boolean isKnown() {
         return !isOverLimit() && !gaps.areAwaited() && !hasLanesAside();
     }
 

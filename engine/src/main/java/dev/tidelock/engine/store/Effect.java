@@ -90,7 +90,10 @@ public sealed interface Effect {
     /** The other half of a split buffer has saved the items below {@code index}. */
     record Delivered(int end, long index) implements Effect {}
 
-    /** A share of a run is held until its decision. {@code route} leads from the coordinator to this shard. */
+    /**
+     * A share of a run is held until its decision. {@code route} leads from the coordinator to this shard. It is written
+     * again if it binds a take that came late.
+     */
     record Prepare(RoundId round, List<Integer> route, List<SavedHold> holds) implements Effect {}
 
     /**

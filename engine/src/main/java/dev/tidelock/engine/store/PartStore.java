@@ -127,8 +127,9 @@ public final class PartStore {
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
             case Effect.Prepare prepare -> {
-                prepared.put(prepare.round(), prepare);
-                marks.put(Coordinator.of(prepare.round()), prepare.round());
+                if (prepared.put(prepare.round(), prepare) == null) {
+                    marks.put(Coordinator.of(prepare.round()), prepare.round());
+                }
             }
             case Effect.Resolve resolve -> resolve(resolve);
             case Effect.Commit commit -> commits.put(commit.round(), commit);

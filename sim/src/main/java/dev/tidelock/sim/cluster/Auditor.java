@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -154,7 +155,7 @@ final class Auditor {
             }
             case Effect.Prepare prepare -> {
                 Share share = new Share(round(prepare.round()), part.part().shard());
-                checkState(everPrepared.add(share), "%s was prepared twice", share);
+                checkState(everPrepared.add(share) || onlyBindsTakes(part, prepare), "%s was prepared twice", share);
             }
             case Effect.Commit commit -> {
                 decide(commit.round(), commit.prefix());
@@ -184,6 +185,27 @@ final class Auditor {
             }
             default -> {}
         }
+    }
+
+    /** Whether it is a share that is held and not committed, with takes in place of some of its losses. */
+    private boolean onlyBindsTakes(PartStore part, Effect.Prepare again) {
+        if (prefixes.getOrDefault(round(again.round()), 0) > 0) {
+            return false;
+        }
+        return part.prepared().stream()
+                .filter(share -> share.round().equals(again.round())
+                        && !share.equals(again)
+                        && share.holds().size() == again.holds().size())
+                .anyMatch(share -> Streams.zip(share.holds().stream(), again.holds().stream(), Auditor::isSameOrBound)
+                        .allMatch(Boolean::booleanValue));
+    }
+
+    private static boolean isSameOrBound(Effect.SavedHold before, Effect.SavedHold after) {
+        return before.equals(after)
+                || (before.reason()
+                        && !after.reason()
+                        && before.use().end() == after.use().end()
+                        && before.use().step() == after.use().step());
     }
 
     private void decide(RoundId id, int prefix) {

@@ -217,7 +217,6 @@ final class Leadership {
 
     private void send(Turn.Frame frame) {
         if (!ended) {
-            world.vigil.rounds.noteSent(frame.bytes());
             world.network.send(shard.id, frame);
             pass(() -> Moments.ofFrame(shard.id, frame.bytes(), true));
         }

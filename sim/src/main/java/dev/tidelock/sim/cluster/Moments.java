@@ -19,6 +19,7 @@ final class Moments {
     private enum Talk {
         PREPARE("coordinator", "participant"),
         VOTE("participant", "coordinator"),
+        LOOK("coordinator", "participant"),
         COMMIT("coordinator", "participant"),
         ABORT("coordinator", "participant"),
         ACKNOWLEDGEMENT("participant", "coordinator"),

@@ -136,7 +136,7 @@ final class Nemesis {
         });
     }
 
-    /** A put begins a round, and takes come while one of its shares is held up for longer than a lease. */
+    /** A put begins a round, and takes come while one of its shares is held up. */
     private void delayShare() {
         someLeader().ifPresent(leader -> leader.pause(millisUpTo(500)));
         for (Client client : world.clients) {

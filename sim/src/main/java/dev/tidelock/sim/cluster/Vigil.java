@@ -1,7 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNullElseGet;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.EndStore;
@@ -18,16 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches requests at the ports that save them. From the first commit after it arrived, a request must be in the log
  * until it is settled, or its client has given a cause to withdraw it. It also notes how long each was sure to wait, so
- * that the history checker can hold a lossy or a priority to exactly that. It waits from that commit, or from the
- * end of the {@linkplain OpenRounds rounds} that had begun by then and may have found its port empty.
+ * that the history checker can hold a lossy or a priority to exactly that.
  */
 final class Vigil {
     private static final long LEASE_NANOS = 10_000 * Clock.MILLISECOND;
@@ -62,21 +59,19 @@ final class Vigil {
 
         /** Since when no step may have passed it over. Null unless it has to be in the log. */
         @Nullable
-        LongSupplier sinceNanos;
+        Long sinceNanos;
 
         Watch(String port, Call call) {
             this.port = port;
             this.call = call;
         }
 
-        void count(Ask ask, Supplier<LongSupplier> since) {
+        void count(Ask ask, long nowNanos) {
             asks.subList(0, asks.indexOf(ask)).clear();
             call = ask.call;
-            sinceNanos = requireNonNullElseGet(sinceNanos, since);
+            sinceNanos = requireNonNullElse(sinceNanos, nowNanos);
         }
     }
-
-    final OpenRounds rounds;
 
     private final World world;
     private final Map<Key, Watch> open = new LinkedHashMap<>();
@@ -84,7 +79,6 @@ final class Vigil {
 
     Vigil(World world) {
         this.world = world;
-        this.rounds = new OpenRounds(world.clock);
     }
 
     /** The result is to be called once the leader's next record has committed, unless the session has ended by then. */
@@ -100,12 +94,7 @@ final class Vigil {
         return () -> {
             review();
             if (watch.asks.contains(ask) && world.savesRequestsAt(port)) {
-                watch.count(
-                        ask,
-                        () -> holder(port)
-                                .map(part -> rounds.endOfThoseThatMayMiss(
-                                        part, end(part, port).orElseThrow()))
-                                .orElseThrow());
+                watch.count(ask, world.clock.nanos());
                 review();
             }
         };
@@ -166,7 +155,7 @@ final class Vigil {
                         "%s is not in the log, though nothing has withdrawn it",
                         key);
             } else if (settlement.refusal() == null) {
-                noteServed(key, watch.call, watch.sinceNanos.getAsLong(), settlement);
+                noteServed(key, watch.call, watch.sinceNanos, settlement);
             }
         }
         return settlement != null || watch.asks.isEmpty();

@@ -2,7 +2,6 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import java.util.List;
@@ -54,9 +53,8 @@ class OneInstantTest {
         assertThat(older.taken).containsExactly(item(1));
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
-    void withinItsLeaseADelayedShareStillServesANewerTake() {
+    void norDoesOneThatIsHardlyDelayed() {
         Lockstep cluster = new Lockstep(BROADCAST, APART);
         Service older = cluster.open("x");
         Service newer = cluster.open("y");
@@ -68,8 +66,7 @@ class OneInstantTest {
         resume(cluster, "y");
 
         assertThat(newer.taken).containsExactly(item(1));
-        assertThatThrownBy(() -> assertThat(older.taken).containsExactly(item(1)))
-                .isInstanceOf(AssertionError.class);
+        assertThat(older.taken).containsExactly(item(1));
     }
 
     @Test

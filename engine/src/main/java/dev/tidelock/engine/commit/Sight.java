@@ -1,0 +1,125 @@
+package dev.tidelock.engine.commit;
+
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.End;
+import java.util.HashMap;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one fragment saw of its own ends for a round, where the coordinator could not know it when it planned: which takes a
+ * lossy sink had, and that requests were absent. A hold cannot keep a request from arriving, so it may have to look again.
+ */
+final class Sight {
+    /** The outcome of looking again. The round's steps before {@code prefix} still stand. */
+    record Finding(int prefix, Messages.Look look) {}
+
+    private record State(int stirs, int advances, long digest) {
+        static State of(LiveEnd end) {
+            return new State(end.history.stirs, end.history.advances, end.digest());
+        }
+    }
+
+    private final RoundId round;
+
+    /** The round's own list, in which a loss may become a use. */
+    private final List<Hold> holds;
+
+    private final Map<LiveEnd, State> states = new HashMap<>(0);
+
+    Sight(RoundId round, List<Hold> holds) {
+        this.round = round;
+        this.holds = holds;
+    }
+
+    /** Whether the step may rely on there being no further request at a port. */
+    static boolean mayBeAbsence(Hold hold) {
+        LiveEnd end = hold.end();
+        return end.kind().port() && (isWholeEnd(hold) || (end.definition.lossy() && !end.piece.isOwn()));
+    }
+
+    /** To be called when the holds have been acquired. Null if the coordinator knew all that they rest on. */
+    Messages.@Nullable Look look(long nowTicket) {
+        long since = Long.MIN_VALUE;
+        for (Hold hold : holds) {
+            LiveEnd end = hold.end();
+            Lane lane = hold.lane();
+            if (!end.piece.isOwn() || end.kind() == End.Kind.CELL) {
+                continue;
+            }
+            if (isWholeEnd(hold)) {
+                since = Math.max(since, end.history.unchangedSince(nowTicket));
+            } else if (end.definition.lossy() && lane != null) {
+                since = Math.max(since, Math.max(end.history.usedTicket, lane.thereSince(hold.index(), nowTicket)));
+            }
+        }
+        return since == Long.MIN_VALUE
+                ? null
+                : remember().setQuietNanos(Math.max(0, nowTicket - since)).build();
+    }
+
+    /** @param mayBind whether a take that has come may have the item that was to be lost, which keeps it from leaving */
+    Finding lookAgain(boolean mayBind) {
+        int prefix = Round.WHOLE;
+        boolean bound = false;
+        boolean stirred = false;
+        Map<LiveEnd, State> now = new HashMap<>();
+        states.keySet().forEach(end -> now.put(end, State.of(end)));
+        for (ListIterator<Hold> each = holds.listIterator(); each.hasNext() && prefix == Round.WHOLE; ) {
+            Hold hold = each.next();
+            State then = isAbsence(hold) ? states.get(hold.end()) : null;
+            State state = now.get(hold.end());
+            if (then == null || state == null) {
+                continue;
+            }
+            OwnEnd end = (OwnEnd) hold.end();
+            boolean same = state.stirs == then.stirs;
+            if (end.isKnown() && (same || (state.advances == then.advances && state.digest == then.digest))) {
+                stirred |= !same;
+            } else if (mayBind && canBind(hold)) {
+                Hold use = end.sink(hold.step(), hold.stepId(), hold.value());
+                end.acquire(use, Chain.of(round), round.number());
+                end.release(hold, true);
+                each.set(use);
+                bound = true;
+            } else {
+                prefix = hold.step();
+            }
+        }
+        return new Finding(prefix, remember().setBound(bound).setStirred(stirred).build());
+    }
+
+    /** A take is bound only by the last round that holds its port, so that a client's takes stay in order. */
+    private boolean canBind(Hold loss) {
+        LiveEnd end = loss.end();
+        return loss.value() != null && end.first() != null && end.lastRound == round.number() && !end.isBlocked();
+    }
+
+    private Messages.Look.Builder remember() {
+        states.clear();
+        int first = Round.WHOLE;
+        for (Hold hold : holds) {
+            if (isAbsence(hold)) {
+                first = Math.min(first, hold.step());
+                states.computeIfAbsent(hold.end(), State::of);
+            }
+        }
+        return Messages.Look.newBuilder().setFirstAbsence(first);
+    }
+
+    private static boolean isAbsence(Hold hold) {
+        return hold.end().piece.isOwn() && hold.end().kind().port() && isWholeEnd(hold);
+    }
+
+    private static boolean isWholeEnd(Hold hold) {
+        return hold.role() == Hold.Role.REASON && hold.lane() == null;
+    }
+}
