@@ -1,10 +1,13 @@
 package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.model.Value;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,7 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OneInstantTest {
     private static final String BROADCAST = "(in, x, y) { lossy(in, x) lossy(in, y) }";
     private static final String APART = "in=0 x=1 y=2";
-    private static final long LONGER_THAN_THE_LEASE_MILLIS = 60;
+    private static final String TAPPED = "(in, out, x, y) { sync(in, out) lossy(in, x) sync(in, y) }";
+    private static final String TAPPED_APART = "in=0 out=0 x=1 y=2";
+    private static final long STALL_MILLIS = 60;
 
     @ParameterizedTest
     @ValueSource(strings = {APART, "in=0 x=0 y=1"})
@@ -23,7 +28,7 @@ class OneInstantTest {
         Service newer = cluster.open("y");
         putWhilePaused(cluster, "y");
         older.take();
-        cluster.run(LONGER_THAN_THE_LEASE_MILLIS);
+        cluster.run(STALL_MILLIS);
         newer.take();
 
         resume(cluster, "y");
@@ -34,8 +39,7 @@ class OneInstantTest {
 
     @Test
     void aLateDecisionBindsNoNewerTakeThanOneThatItsStepMissed() {
-        Lockstep cluster =
-                new Lockstep("(in, out, x, y) { sync(in, out) lossy(in, x) sync(in, y) }", "in=0 out=0 x=1 y=2");
+        Lockstep cluster = new Lockstep(TAPPED, TAPPED_APART);
         Service older = cluster.open("x");
         Service gone = cluster.open("out", "gone");
         Service newer = cluster.open("out", "newer");
@@ -43,7 +47,7 @@ class OneInstantTest {
         cluster.open("y").take();
         putWhilePaused(cluster, "y");
         older.take();
-        cluster.run(LONGER_THAN_THE_LEASE_MILLIS);
+        cluster.run(STALL_MILLIS);
         newer.take();
         gone.session.close();
 
@@ -70,7 +74,135 @@ class OneInstantTest {
     }
 
     @Test
-    void oneStallDoesNotLengthenTheLease() {
+    void aLowItemReachesNoTakeThatIsNewerThanAHighPut() {
+        Lockstep cluster = new Lockstep(
+                "(high, in, out, x) { prioritymerger(high, in, out) lossy(in, x) }", "in=0 out=0 high=1 x=2");
+        Service merged = cluster.open("out");
+        merged.take();
+        Service urgent = cluster.open("high");
+        Service reader = cluster.open("x");
+        putWhilePaused(cluster, "x");
+        urgent.put(item(2));
+        cluster.run(10);
+        reader.take();
+
+        resume(cluster, "x");
+
+        assertThat(merged.taken).containsExactly(item(2));
+        assertThat(reader.taken).isEmpty();
+    }
+
+    @Test
+    void aQuickDecisionBindsNoNewerTakeThanOneThatItsStepMissed() {
+        Lockstep cluster = new Lockstep(TAPPED, TAPPED_APART);
+        Service older = cluster.open("x");
+        Service gone = cluster.open("out", "gone");
+        Service newer = cluster.open("out", "newer");
+        gone.take();
+        cluster.open("y").take();
+        putWhilePaused(cluster, "y");
+        older.take();
+        cluster.run(10);
+        newer.take();
+        gone.session.close();
+
+        resume(cluster, "y");
+
+        assertThat(newer.taken).containsExactly(item(1));
+        assertThat(older.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void aStepMissesNoTakeThatIsOlderThanOneWhichTheStepBeforeItServed() {
+        Lockstep cluster = new Lockstep("""
+                (in, x, y) {
+                  filter<"value == 1">(in, toY) lossy(toY, y) filter<"value == 2">(in, toX) lossy(toX, x)
+                }""", "in=0 toX=0 toY=0 x=1 y=2");
+        Service older = cluster.open("x");
+        Service newer = cluster.open("y");
+        putWhilePaused(cluster, "y").put(item(2));
+        cluster.run(10);
+        older.take();
+        cluster.run(10);
+        newer.take();
+
+        resume(cluster, "y");
+
+        assertThat(newer.taken).containsExactly(item(1));
+        assertThat(older.taken).containsExactly(item(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 15})
+    void manyFarReadersWhoseTakesExpireDoNotStopABroadcast(int timeoutMillis) {
+        int count = 16;
+        Lockstep cluster = new Lockstep(
+                "(in, x[1..%d]) { { lossy(in, x[i]) | i : <1..%d> } }".formatted(count, count),
+                IntStream.rangeClosed(1, count).mapToObj(i -> " x[" + i + "]=" + i).collect(joining("", "in=0", "")));
+        cluster.spread(30);
+        Service writer = cluster.open("in");
+        List<Service> readers =
+                IntStream.rangeClosed(1, count).mapToObj(i -> cluster.open("x[" + i + "]")).toList();
+        SplittableRandom random = new SplittableRandom(1);
+
+        cluster.run(5000, () -> {
+            writer.keepOpen(4);
+            readers.stream().filter(_ -> random.nextInt(15) == 0).forEach(reader -> reader.poll(timeoutMillis));
+        });
+
+        assertThat(writer.longestGapMillis(0)).isLessThan(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readersWhoseTakesNeverStopComingDoNotStopABroadcast(int steadyReaders) {
+        Lockstep cluster = new Lockstep(BROADCAST, APART);
+        cluster.spread(30);
+        Service writer = cluster.open("in");
+        List<Service> readers = List.of(cluster.open("x"), cluster.open("y")).subList(0, steadyReaders);
+
+        cluster.run(3000, () -> {
+            writer.keepOpen(100);
+            if (cluster.millis() % 10 == 0) {
+                readers.forEach(Service::take);
+            }
+        });
+
+        assertThat(writer.longestGapMillis(0)).isLessThan(500);
+        assertThat(readers).allMatch(reader -> reader.completions() > 250);
+    }
+
+    @Test
+    void aBusySinkDoesNotStarveAStepThatMustLookAgain() {
+        Lockstep cluster =
+                new Lockstep("(in, near, out, x) { sync(in, out) sync(near, out) lossy(in, x) }", "in=0 near=0 out=0 x=1");
+        cluster.spread(30);
+        Service writer = cluster.open("in");
+        List<Service> busy = List.of(cluster.open("near"), cluster.open("out"));
+
+        cluster.run(3000, () -> {
+            writer.keepOpen(1);
+            busy.forEach(service -> service.keepOpen(4));
+        });
+
+        assertThat(writer.longestGapMillis(0)).isLessThan(500);
+        assertThat(busy).allMatch(service -> service.completions() > 1000);
+    }
+
+    @Test
+    void anIdleBroadcastLooksOnlyOnce() {
+        Lockstep cluster = new Lockstep(BROADCAST, APART);
+        Service writer = cluster.open("in");
+        cluster.run(100, () -> writer.keepOpen(4));
+        long before = cluster.count("second_looks");
+
+        cluster.run(100, () -> writer.keepOpen(4));
+
+        assertThat(cluster.count("second_looks")).isEqualTo(before);
+    }
+
+    @Test
+    void anEarlierStallChangesNothing() {
         Lockstep cluster = new Lockstep(BROADCAST, APART);
         Service writer = putWhilePaused(cluster, "y");
         cluster.run(250);
@@ -83,7 +215,7 @@ class OneInstantTest {
         writer.put(item(2));
         cluster.run(10);
         older.take();
-        cluster.run(LONGER_THAN_THE_LEASE_MILLIS);
+        cluster.run(STALL_MILLIS);
         newer.take();
         resume(cluster, "y");
 
@@ -117,7 +249,7 @@ class OneInstantTest {
         cluster.open("x", "reader").take();
         cluster.run(2);
         cluster.elect(cluster.shardOf("x"));
-        cluster.run(LONGER_THAN_THE_LEASE_MILLIS);
+        cluster.run(STALL_MILLIS);
         resume(cluster, "y");
         cluster.open("in", "other").put(item(2));
 
@@ -125,7 +257,7 @@ class OneInstantTest {
     }
 
     @Test
-    void roundsThatAlwaysOutlastTheFirstLeaseStillCommit() {
+    void roundsThatAlwaysStallStillCommit() {
         Lockstep cluster = new Lockstep(BROADCAST, APART);
         Service writer = cluster.open("in");
 
@@ -138,7 +270,7 @@ class OneInstantTest {
     }
 
     @Test
-    void quickRoundsDoNotShortenTheLeaseOfASlowRoute() {
+    void quickRoundsDoNotStarveASlowRoute() {
         Lockstep cluster = new Lockstep("""
                 (p, q, near, far) {
                   sync(p, hub) sync(q, hub)
