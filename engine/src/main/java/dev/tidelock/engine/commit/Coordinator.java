@@ -274,7 +274,7 @@ public final class Coordinator {
 
     /** Commits the prefix, cutting it where a reserved take has gone meanwhile. Returns how many holds that used. */
     private int commitSteps(Round round) {
-        long instantTicket = round.placesNoted ? round.instant.latestTicket() : context.ticket();
+        long instantTicket = round.places.noted ? round.instant.latestTicket() : context.ticket();
         int first = 0;
         for (int place = 0; place < Math.min(round.prefix, round.steps); place++) {
             int past = first;
@@ -292,7 +292,7 @@ public final class Coordinator {
 
     private boolean commitStep(Round round, List<Hold> holds, long instantTicket) {
         for (Hold hold : holds) {
-            if (hold.role() == Hold.Role.ROOM && !((OwnEnd) hold.end()).hasRoomFor(round.id)) {
+            if (hold.role() == Hold.Role.ROOM && round.useFor(hold) == null) {
                 return false;
             }
         }
@@ -301,7 +301,7 @@ public final class Coordinator {
             if (hold.role() == Hold.Role.ROOM) {
                 OwnEnd sink = (OwnEnd) end;
                 long usedTicket = Math.max(sink.history.usedTicket, instantTicket);
-                sink.fire(Hold.use(sink, round.places.choose(sink), hold.step(), hold.stepId(), hold.value(), null));
+                sink.fire(requireNonNull(round.useFor(hold)));
                 sink.history.usedTicket = usedTicket;
                 continue;
             }
@@ -391,6 +391,9 @@ public final class Coordinator {
             }
             if (round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
                 looks.letOthersGo(round);
+                if (round.boundEarly) {
+                    cut(round, 0);
+                }
             }
             if (VoteTiming.isHopeless(ageNanos)) {
                 cut(round, 0);

@@ -16,7 +16,7 @@ import java.util.Map;
  */
 final class OneInstant {
     /** Requests that come and go between two looks cannot be held, so they may put a round off only so often. */
-    static final int MOST_FUTILE_LOOKS = 4;
+    private static final int MOST_FUTILE_LOOKS = 4;
 
     private record Absence(int firstStep, long askedTicket) {}
 
@@ -80,8 +80,8 @@ final class OneInstant {
             return List.of();
         }
         return absences.entrySet().stream()
-                .filter(entry -> entry.getValue().firstStep < prefix
-                        && isOutdated(entry.getKey(), entry.getValue().askedTicket))
+                .filter(entry ->
+                        entry.getValue().firstStep < prefix && isOutdated(entry.getKey(), entry.getValue().askedTicket))
                 .map(Map.Entry::getKey)
                 .toList();
     }

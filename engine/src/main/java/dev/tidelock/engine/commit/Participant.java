@@ -132,7 +132,8 @@ final class Participant {
             vote.setPrefix(finding.prefix()).setLook(finding.look());
             if (finding.look().getBound()) {
                 context.count(Counter.LATE_BINDINGS);
-                List<Effect.SavedHold> holds = share.holds.stream().map(Participant::saved).toList();
+                List<Effect.SavedHold> holds =
+                        share.holds.stream().map(Participant::saved).toList();
                 share.record = new Effect.Prepare(round, share.record.route(), holds);
                 region.part.write(share.record);
             }
@@ -220,7 +221,10 @@ final class Participant {
     private void vote(Prepared share, int prefix, long earlyTerm, boolean votesLast) {
         share.voted = true;
         Messages.Notice.Builder vote = Wire.notice(
-                        Messages.Notice.Kind.VOTE, share.record.round(), share.record.route().reversed(), prefix)
+                        Messages.Notice.Kind.VOTE,
+                        share.record.round(),
+                        share.record.route().reversed(),
+                        prefix)
                 .setParticipantTerm(earlyTerm);
         if (share.look != null) {
             vote.setLook(share.look);

@@ -18,10 +18,13 @@ final class Places {
     private final Map<LiveEnd, Integer> needs = new LinkedHashMap<>(0);
 
     private final Map<Lane, Long> limits = new HashMap<>(0);
-    private boolean guarded;
+
+    /** Until they are, any will do. */
+    boolean noted;
 
     /** Notes the places that are there now. Steps are served in turn, so they reach no more lanes than are reserved. */
     void note(List<Hold> holds) {
+        noted = true;
         needs.clear();
         limits.clear();
         for (Hold hold : holds) {
@@ -39,14 +42,15 @@ final class Places {
 
     /** Whether those that were noted and are left will do, or no others have come. */
     boolean suffice() {
-        return needs.entrySet().stream().allMatch(need -> {
-            long wanted = Math.min(need.getValue(), need.getKey().free);
-            Lane lane;
-            for (int place = 0; wanted > 0 && (lane = need.getKey().choice(place)) != null; place++) {
-                wanted -= left(lane);
-            }
-            return wanted <= 0;
-        });
+        return noted
+                && needs.entrySet().stream().allMatch(need -> {
+                    long wanted = Math.min(need.getValue(), need.getKey().free);
+                    Lane lane;
+                    for (int place = 0; wanted > 0 && (lane = need.getKey().choice(place)) != null; place++) {
+                        wanted -= left(lane);
+                    }
+                    return wanted <= 0;
+                });
     }
 
     /** The round's steps will follow those that have used its sinks. */
@@ -57,25 +61,16 @@ final class Places {
                 .orElse(0);
     }
 
-    /** The noted lane that has waited longest. */
+    /** The noted lane that has waited longest. Null if there is none, or another round has bound all that are. */
     @Nullable
-    Lane choose(LiveEnd end) {
-        Lane lane = end.first();
-        for (int place = 1; lane != null && !limits.isEmpty() && left(lane) == 0; place++) {
-            lane = end.choice(place);
-        }
-        return lane == null ? end.first() : lane;
-    }
-
-    /** Keeps new steps from its sinks, or lets them come again. */
-    void guard(boolean wanted) {
-        if (guarded != wanted) {
-            guarded = wanted;
-            for (LiveEnd end : needs.keySet()) {
-                end.guards += wanted ? 1 : -1;
-                end.changed();
+    Lane choose(LiveEnd end, long round) {
+        Lane lane;
+        for (int place = 0; (lane = end.choice(place)) != null; place++) {
+            if ((!noted || left(lane) > 0) && (!lane.isHeld() || end.lastRound == round)) {
+                break;
             }
         }
+        return lane;
     }
 
     private long left(Lane lane) {

@@ -3,6 +3,7 @@ package dev.tidelock.engine.commit;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
@@ -16,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +50,12 @@ public final class Round {
     final Sight sight;
 
     final Places places = new Places();
-    boolean placesNoted;
 
-    /** How often it has asked again because of what came or went at its own sinks. */
-    int placesMissed;
+    /** It has asked again because of what came or went at its own sinks. */
+    boolean missedPlaces;
+
+    /** It has bound its own sinks before its decision, and so must not be late. */
+    boolean boundEarly;
 
     /** Earlier rounds that hold some of the same ends. This one is void unless they commit in full. */
     final Set<Round> predecessors = new LinkedHashSet<>();
@@ -112,9 +116,35 @@ public final class Round {
         return prefix < steps;
     }
 
-    void notePlaces() {
-        placesNoted = true;
-        places.note(holds);
+    /** Holds the places that it has reserved, so that they stay. It is cut short where there are no more. */
+    void bindPlaces() {
+        boundEarly = true;
+        expectedRoom.clear();
+        for (ListIterator<Hold> each = holds.listIterator(); each.hasNext(); ) {
+            Hold hold = each.next();
+            if (hold.role() != Hold.Role.ROOM || hold.step() >= prefix) {
+                continue;
+            }
+            OwnEnd sink = (OwnEnd) hold.end();
+            Hold use = sink.isHeld() && sink.lastRound != id.number() ? null : useFor(hold);
+            if (use == null) {
+                prefix = hold.step();
+                return;
+            }
+            sink.acquire(use, Chain.of(id), id.number());
+            if (reservesRoom) {
+                sink.release(hold, true);
+            }
+            each.set(use);
+        }
+    }
+
+    /** What reserved room would become now. Null if there is none. */
+    @Nullable
+    Hold useFor(Hold room) {
+        OwnEnd sink = (OwnEnd) room.end();
+        Lane lane = sink.hasRoomFor(id) ? places.choose(sink, id.number()) : null;
+        return lane == null ? null : Hold.use(sink, lane, room.step(), room.stepId(), room.value(), null);
     }
 
     /** A step is judged on the state before it, and may both use an end and rely on it. */

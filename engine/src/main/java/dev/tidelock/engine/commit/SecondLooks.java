@@ -50,7 +50,6 @@ final class SecondLooks {
 
     /** The round is over, or so late that it must hold up nobody. */
     void letOthersGo(Round round) {
-        round.places.guard(false);
         if (alone == round) {
             alone = null;
             region.schedule();
@@ -59,7 +58,7 @@ final class SecondLooks {
 
     void closed(Round round) {
         if (needed) {
-            round.notePlaces();
+            round.places.note(round.holds);
             Messages.Look look = round.sight.look(context.ticket());
             if (look != null) {
                 round.instant.planned(region.own, look);
@@ -96,7 +95,7 @@ final class SecondLooks {
         round.askedNanos = context.nowNanos;
         round.askedTicket = context.ticket();
         round.overdue = false;
-        round.notePlaces();
+        round.places.note(round.holds);
         for (Piece piece : due) {
             context.count(Counter.SECOND_LOOKS);
             round.yetToVote.add(piece);
@@ -107,20 +106,20 @@ final class SecondLooks {
         return false;
     }
 
+    /** Places that keep coming and going are held from the second time on. */
     private List<Piece> dueForPlaces(Round round) {
-        if (round.placesMissed >= OneInstant.MOST_FUTILE_LOOKS) {
-            return List.of();
-        }
-        if (round.placesNoted && round.places.suffice()) {
+        if (round.places.suffice()) {
             round.instant.notBefore(round.places.usedTicket());
         } else {
-            round.notePlaces();
+            round.places.note(round.holds);
             round.instant.notBefore(context.ticket());
         }
         List<Piece> due = due(round);
-        if (!due.isEmpty() && round.placesMissed++ > 0 && round.reservesRoom) {
-            round.places.guard(true);
+        if (!due.isEmpty() && round.missedPlaces) {
+            context.count(Counter.EARLY_BINDINGS);
+            round.bindPlaces();
         }
+        round.missedPlaces |= !due.isEmpty();
         return due;
     }
 

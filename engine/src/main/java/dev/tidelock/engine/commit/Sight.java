@@ -94,7 +94,8 @@ final class Sight {
                 prefix = hold.step();
             }
         }
-        return new Finding(prefix, remember().setBound(bound).setStirred(stirred).build());
+        return new Finding(
+                prefix, remember().setBound(bound).setStirred(stirred).build());
     }
 
     /** A take is bound only by the last round that holds its port, so that a client's takes stay in order. */

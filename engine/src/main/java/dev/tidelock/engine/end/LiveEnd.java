@@ -39,9 +39,6 @@ public abstract class LiveEnd {
 
     public int reserved;
 
-    /** The coordinator's rounds that keep new steps from the places which they have reserved. */
-    public int guards;
-
     public final History history = new History();
 
     public int uses;
@@ -169,7 +166,7 @@ public abstract class LiveEnd {
     }
 
     public boolean isReadyFor(Chain chain) {
-        return ((guards == 0 && free + expectedRoom() > reserved) || definition.lossy() || kind() == End.Kind.CELL) && admits(chain);
+        return (free + expectedRoom() > reserved || definition.lossy() || kind() == End.Kind.CELL) && admits(chain);
     }
 
     /** Sums up all that the automaton can read here, so that a fragment can check a reason that was read in a mirror. */

@@ -1,11 +1,15 @@
 package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -138,11 +142,14 @@ class OneInstantTest {
         int count = 16;
         Lockstep cluster = new Lockstep(
                 "(in, x[1..%d]) { { lossy(in, x[i]) | i : <1..%d> } }".formatted(count, count),
-                IntStream.rangeClosed(1, count).mapToObj(i -> " x[" + i + "]=" + i).collect(joining("", "in=0", "")));
+                IntStream.rangeClosed(1, count)
+                        .mapToObj(i -> " x[" + i + "]=" + i)
+                        .collect(joining("", "in=0", "")));
         cluster.spread(30);
         Service writer = cluster.open("in");
-        List<Service> readers =
-                IntStream.rangeClosed(1, count).mapToObj(i -> cluster.open("x[" + i + "]")).toList();
+        List<Service> readers = IntStream.rangeClosed(1, count)
+                .mapToObj(i -> cluster.open("x[" + i + "]"))
+                .toList();
         SplittableRandom random = new SplittableRandom(1);
 
         cluster.run(5000, () -> {
@@ -174,8 +181,8 @@ class OneInstantTest {
 
     @Test
     void aBusySinkDoesNotStarveAStepThatMustLookAgain() {
-        Lockstep cluster =
-                new Lockstep("(in, near, out, x) { sync(in, out) sync(near, out) lossy(in, x) }", "in=0 near=0 out=0 x=1");
+        Lockstep cluster = new Lockstep(
+                "(in, near, out, x) { sync(in, out) sync(near, out) lossy(in, x) }", "in=0 near=0 out=0 x=1");
         cluster.spread(30);
         Service writer = cluster.open("in");
         List<Service> busy = List.of(cluster.open("near"), cluster.open("out"));
@@ -187,6 +194,60 @@ class OneInstantTest {
 
         assertThat(writer.longestGapMillis(0)).isLessThan(500);
         assertThat(busy).allMatch(service -> service.completions() > 1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 40, 70, 100, 130, 160, 190})
+    void takesThatKeepExpiringAtItsOwnSinkDoNotMakeAStepMissOne(int takeAfterMillis) {
+        Lockstep cluster = new Lockstep("(in, out, x) { sync(in, out) lossy(in, x) }", "in=0 out=0 x=1");
+        cluster.spread(30);
+        Service older = cluster.open("x");
+        Service poller = cluster.open("out");
+        Service writer = cluster.open("in");
+        cluster.run(100, () -> poller.poll(10));
+        writer.put(item(1));
+        cluster.run(takeAfterMillis, () -> poller.poll(10));
+        older.take();
+        cluster.run(2);
+        long refusedBefore = poller.refusals();
+
+        cluster.run(500, () -> poller.poll(poller.completions() == 0 ? 10 : 1000));
+
+        assertThat(poller.taken).containsExactly(item(1));
+        boolean servedNewerTake = poller.refusals() > refusedBefore;
+        assertThat(older.taken.isEmpty() && servedNewerTake).isFalse();
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void takesThatDodgeEveryLookArePassedOverInTheEnd() {
+        Lockstep cluster = new Lockstep(BROADCAST, APART);
+        List<String> ports = List.of("x", "y");
+        Map<String, Service> readers = new HashMap<>();
+        ports.forEach(port -> readers.put(port, cluster.open(port)));
+        Service writer = cluster.open("in");
+        cluster.run(50);
+        readers.values().forEach(Service::take);
+        cluster.run(5);
+        writer.put(item(1));
+
+        for (int look = 0; look < 10; look++) {
+            ports.forEach(port -> cluster.hostOf(port).paused = true);
+            cluster.hostOf("in").paused = false;
+            cluster.run(3);
+            cluster.hostOf("in").paused = true;
+            for (String port : ports) {
+                requireNonNull(readers.put(port, cluster.open(port, port + look)))
+                        .session
+                        .close();
+                cluster.hostOf(port).paused = false;
+                cluster.run(1);
+                requireNonNull(readers.get(port)).take();
+                cluster.run(3);
+            }
+        }
+
+        assertThatThrownBy(() -> assertThat(writer.completions()).isZero()).isInstanceOf(AssertionError.class);
     }
 
     @Test

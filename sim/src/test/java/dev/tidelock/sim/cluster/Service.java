@@ -83,6 +83,10 @@ final class Service implements Caller {
         return completedMillis.size();
     }
 
+    long refusals() {
+        return settled - completions();
+    }
+
     /** The longest time without a completion, from then until now. */
     long longestGapMillis(long fromMillis) {
         long longest = 0;
