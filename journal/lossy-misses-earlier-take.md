@@ -1,23 +1,42 @@
-# A step misses an earlier take and serves a later one (open)
+# A step missed an earlier take and served a later one
 
 **Found by** an independent model check of unreleased work, as its finding 31, and by an independent model tester who checked a record of clients'
 requests (`faults/lossy_misses_earlier_take.py`).
 
-**How it shows.** In `lossy(in, x) lossy(in, y)` over three shards, a put's share reaches x before x's take, and reaches y, which is far or paused, after a
-take that was sent later. y gets the item and x does not. The put was sent before both takes.
+**How it showed.** In `lossy(in, x) lossy(in, y)` over three shards, a put's share reached x before x's take, and reached y, which was far or paused, after a
+take that was sent later. y got the item and x did not. Three relatives were found by reading: a low item passed a high put and reached a newer take; a
+coordinator bound a newer take of its own; and a step missed a take older than one that the step before it served.
 
-**Cause.** Each fragment looks at its port when its share arrives, and a hold cannot keep a request from arriving.
+**Cause.** Each fragment looked at its port when its share arrived, and a hold cannot keep a request from arriving. A lease only bounded the time between the looks.
 
-**What was done.** The round's lease bounds the time between the two looks. It is now 50 ms on near routes, and no longer stays long after one stall.
-The designs below were worked through, and none was built.
+**Fix.** The lease is gone. Fragments with an absence look again until each was last asked after anything changed at another
+([architecture](../docs/architecture.md#one-instant)). No clocks are compared. One duration, halved, lets a round over quiet ports skip the second look.
 
-| Design | Trouble |
+| Design | Verdict |
 |---|---|
-| After the votes, ask each empty port again, and give the step up if a take has come | It is exact. But with many readers that poll or think, a take comes in nearly every round trip, and no step ever commits. |
-| The same, but commit anyway after a few tries | It multiplies a busy broadcast's latency, and is not exact there. |
-| Serve only takes that came before the step was planned | A fragment knows that time only to within a round trip. An error one way is this bug, and the other way loses an item past a take that was sent before the put. |
-| Ask again, give the item to the takes that have come, and repeat until a pass finds none | It is exact, and ends after one pass for each port at most, since a bound take is held. A logged share must then change, and later rounds must not bind a port that an earlier one left empty. This is the one to build. |
+| Ask again, and give the step up if a request has come | Used for runs of steps. Alone, it never commits among many readers whose takes expire. |
+| Ask again, and give the item to the takes that have come | Used for one step that goes alone after a run has failed. A run cannot, since later rounds may have bound the port's next take. |
+| Commit anyway after a few tries | Not exact. |
+| Serve only takes that came before the step was planned | A fragment knows that time only to within a round trip. |
+| Keep other steps from a coordinator's own sink while it asks again | Built and dropped: the takes still expired. It now holds them. |
 
-No design can be exact in a fixed number of passes without synchronised clocks: each port has a last look, and the last looks cannot be made to coincide.
+**Tests.** Four cases of `OneInstantTest` fail without the fix. The simulator had excused a round for its lease, and now holds every step to every saved request:
+6 of 3,000 seeds fail without the fix. The patches `never-look-again` and `look-before-earlier-round` plant it.
 
-**Test.** `OneInstantTest.withinItsLeaseADelayedShareStillServesANewerTake` and the script, both expected to fail.
+**Cost.** Only regions that are cut and rely on an absence pay. Puts completed in the scripted simulator, with shards 30 ms apart:
+
+| Workload | Before | After |
+|---|---|---|
+| Two lossy readers on two shards, both idle or both keeping up | | No second look |
+| One of them sends a take every 10 ms; 100 puts open; 3 s | 8,500 | 4,202 |
+| Both do | 8,500 | 292 |
+| 16 readers on 16 shards poll with timeouts of 0 to 15 ms; 4 puts open; 5 s | 568 | 16 to 20, none over 0.4 s apart |
+| A writer with a far `lossy` shares its sink with a busy local writer; 3 s | 85 | 29 |
+
+The third row cannot be helped without synchronised clocks. A loss at both ports needs an instant at which both lacked a take, and takes that
+interleave more finely than a round trip hide every such instant.
+
+**Still open.** A request that comes and goes between two looks leaves nothing to serve or hold. It makes the others look again, but only four times in a round,
+or two readers that poll would stop every step for ever. So requests on two shards that overlap throughout, all end unserved, and dodge every look, are
+passed over. No request that still waits is. Holding each such request from its arrival would close this for takes, but would turn the refusals of short timeouts
+into unknown outcomes, and cannot help a high put. `OneInstantTest.takesThatDodgeEveryLookArePassedOverInTheEnd` shows it, as expected to fail.

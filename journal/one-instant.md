@@ -1,5 +1,7 @@
 # One instant for a step across a cut
 
+The lease described here has been replaced by [second looks](lossy-misses-earlier-take.md).
+
 ## Problem
 
 A round held "no take waits at x" when its share reached x, and bound a take at y whenever its share reached y. A hold keeps other steps from a

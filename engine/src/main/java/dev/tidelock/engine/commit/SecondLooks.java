@@ -116,7 +116,6 @@ final class SecondLooks {
         }
         List<Piece> due = due(round);
         if (!due.isEmpty() && round.missedPlaces) {
-            context.count(Counter.EARLY_BINDINGS);
             round.bindPlaces();
         }
         round.missedPlaces |= !due.isEmpty();

@@ -46,6 +46,7 @@ final class Nemesis {
         }
         if (scenario.isBroadcast()) {
             faults.addAll(Collections.nCopies(3, this::delayShare));
+            faults.add(() -> world.tripwire.arm(random.nextInt(6), millisUpTo(300), "LOOK"));
         }
         if (scenario.isStream()) {
             faults.addAll(Collections.nCopies(3, this::loseEarlyVotes));

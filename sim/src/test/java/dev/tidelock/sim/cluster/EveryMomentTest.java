@@ -30,7 +30,12 @@ class EveryMomentTest {
             // A reason on another shard, and a cell.
             Scenario.placed(
                     Scenario.compile("(in, x, y) { lossy(in, m) sync(m, x) sync(m, n) variable(n, y) }"),
-                    Map.of("in", 0, "m", 1, "x", 2, "n", 3, "y", 0)));
+                    Map.of("in", 0, "m", 1, "x", 2, "n", 3, "y", 0)),
+            // Absences on two shards, which must look again.
+            Scenario.placed(
+                    Scenario.compile(
+                            "(a, b, x, y) { sync(a, m) sync(b, m) sync(m, l) lossy(l, x) sync(m, r) lossy(r, y) }"),
+                    Map.of("a", 0, "b", 0, "m", 0, "l", 1, "x", 2, "r", 3, "y", 4)));
 
     @Test
     void everyRoleFallsAtEveryMomentOfARound() {
