@@ -11,6 +11,7 @@ final class Ages {
     private final Ends ends;
     private final long[] floor;
     private final long[] serial;
+    private final IntList deferred = new IntList();
     private long latest = Long.MIN_VALUE;
     private long serials;
 
@@ -50,17 +51,56 @@ final class Ages {
     }
 
     boolean before(int left, int right) {
-        long leftSince = since(left);
-        long rightSince = since(right);
+        return before(left, 0, right, 0);
+    }
+
+    /** Orders origins, of which a source counts with the given client. */
+    boolean before(int left, int leftChoice, int right, int rightChoice) {
+        long leftSince = since(left, leftChoice);
+        long rightSince = since(right, rightChoice);
         return leftSince != rightSince ? leftSince < rightSince : serial[left] < serial[right];
     }
 
     /**
-     * Records that an origin has fired. A source that served a later client keeps the age of its first, and would
-     * otherwise starve other sources for as long as that client is blocked.
+     * Notes that none of a source's clients before this one can flow. If a rival is older than this one, the source has its
+     * age until {@link #endDeferrals}. Returns whether it has so lost its turn.
      */
-    void served(int atom, int mode) {
-        floor[atom] = atom < circuit.terminals && mode == 0 ? Long.MIN_VALUE : latest;
+    boolean defer(int origin, int choice, long rivalSince) {
+        if (choice == 0 || origin >= circuit.ends) {
+            return false;
+        }
+        long since = since(origin, choice);
+        if (since <= Math.max(rivalSince, since(origin))) {
+            return false;
+        }
+        floor[origin] = since;
+        deferred.add(origin);
+        return true;
+    }
+
+    /** Gives the deferred sources their own ages back, since the next step may unblock their older clients. */
+    void endDeferrals(IntSet changed) {
+        while (!deferred.isEmpty()) {
+            int source = deferred.removeLast();
+            floor[source] = Long.MIN_VALUE;
+            changed.add(source);
+        }
+    }
+
+    /** Records that an origin has fired. */
+    void served(int atom) {
+        if (atom >= circuit.terminals) {
+            floor[atom] = latest;
+        }
         serial[atom] = nextSerial();
+    }
+
+    private long since(int atom, int choice) {
+        if (choice == 0 || atom >= circuit.ends || !ends.ready(atom)) {
+            return since(atom);
+        }
+        long since = ends.since(atom, choice);
+        latest = Math.max(latest, since);
+        return since;
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.automaton;
 
 import dev.tidelock.model.Fragment;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The symbolic constraint automaton of some fragments of one region. It holds no state of the connector, and finds
@@ -48,6 +49,12 @@ public interface Automaton {
 
     /** Whether an item could flow through both ends if only the second became ready. It may throw {@link Patience.RanOut}. */
     boolean lacksOnly(int end, int other, Patience patience);
+
+    /**
+     * The other ends of a step through this one, supposing that those which are expected became ready. Empty if there is no
+     * such step. It may throw {@link Patience.RanOut}.
+     */
+    List<Integer> partners(int end, IntPredicate expected, Patience patience);
 
     /** Explains other ends. Any thread may do so at any time. */
     List<Obstacle> explain(int end, Ends seen, Patience patience);

@@ -24,6 +24,8 @@ final class Decision {
     private final Preferences preferences;
     // The origins, or the router's wires, that are yet to be tried.
     private final IntList untried = new IntList();
+    // For each untried origin, the client to begin with.
+    private final IntList choices = new IntList();
     private boolean amongOrigins;
     private int tries;
     private int firstWire;
@@ -51,6 +53,7 @@ final class Decision {
         amongOrigins = true;
         for (int i = 0; i < origins.size(); i++) {
             untried.add(origins.get(i));
+            choices.add(0);
         }
     }
 
@@ -63,6 +66,7 @@ final class Decision {
         blamed.clear();
         blamesUpTo = 0;
         untried.clear();
+        choices.clear();
         atom = firstAtom;
         need = servedNeed;
         cause = decisionCause;
@@ -72,10 +76,17 @@ final class Decision {
     /** Moves on, and returns the mode to give to {@link #atom}, or none if all have been tried. */
     int next() {
         int mode = atom == Circuit.NONE ? Circuit.NONE : nextMode();
+        if (mode > 0 && circuit.kind[atom] == Kind.SOURCE && !untried.isEmpty()) {
+            // Its next client competes with the other origins.
+            untried.add(atom);
+            choices.add(mode);
+            mode = Circuit.NONE;
+        }
         while (mode == Circuit.NONE && amongOrigins && !untried.isEmpty()) {
-            atom = takeBest(null);
-            tries = 0;
-            mode = nextMode();
+            int best = oldestOrigin();
+            atom = remove(untried, best);
+            tries = remove(choices, best);
+            mode = tries == 0 ? nextMode() : tries++;
         }
         return mode;
     }
@@ -125,22 +136,33 @@ final class Decision {
         if (attempt == 1) {
             outlets.addOthers(atom, firstWire, untried);
         }
-        return untried.isEmpty() ? Circuit.NONE : takeBest(outlets);
+        return untried.isEmpty() ? Circuit.NONE : remove(untried, oldestWire(outlets));
     }
 
-    /** Removes the longest-waiting wire, or without outlets the longest-waiting origin. */
-    private int takeBest(@Nullable Outlets outlets) {
+    private int oldestOrigin() {
         int best = 0;
         for (int i = 1; i < untried.size(); i++) {
-            if (outlets == null
-                    ? preferences.ages().before(untried.get(i), untried.get(best))
-                    : outlets.before(untried.get(i), untried.get(best))) {
+            if (preferences.ages().before(untried.get(i), choices.get(i), untried.get(best), choices.get(best))) {
                 best = i;
             }
         }
-        int taken = untried.get(best);
-        untried.set(best, untried.get(untried.size() - 1));
-        untried.removeLast();
+        return best;
+    }
+
+    private int oldestWire(Outlets outlets) {
+        int best = 0;
+        for (int i = 1; i < untried.size(); i++) {
+            if (outlets.before(untried.get(i), untried.get(best))) {
+                best = i;
+            }
+        }
+        return best;
+    }
+
+    private static int remove(IntList list, int index) {
+        int taken = list.get(index);
+        list.set(index, list.get(list.size() - 1));
+        list.removeLast();
         return taken;
     }
 }

@@ -20,6 +20,11 @@ public interface Ends {
     /** Since when a ready source or sink has waited, on a logical clock: the smallest has waited longest. */
     long since(int end);
 
+    /** Since when a ready source's {@code choice}-th client has waited. It must exist. */
+    default long since(int end, int choice) {
+        return since(end);
+    }
+
     /** The first item of a ready source's {@code choice}-th client, longest waiting first; null past the last. */
     @Nullable
     Value item(int end, int choice);

@@ -13,9 +13,19 @@ import org.jspecify.annotations.Nullable;
 final class Outlets {
     private static final int MAX_WIRES_WALKED = 64;
 
-    /** Some terminals that must be ready for a wire to flow, and some sinks that its item may reach. */
+    /** A walk goes that much further for each output of a wide router, so that it reaches the readers. */
+    private static final int WIRES_PER_OUTPUT = 4;
+
+    private static final int MAX_WIRES_OF_ROUTERS = 4096;
+
+    /**
+     * Some terminals that must be ready for a wire to flow, and some sinks that its item may reach.
+     *
+     * @param floors for each sink, the age that it has counted with since the wire passed it over
+     * @param hasMore whether the walk may have left sinks out
+     */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Outlook(int[] required, int[] sinks) {}
+    private record Outlook(int[] required, int[] sinks, long[] floors, boolean hasMore) {}
 
     private final Circuit circuit;
     private final View view;
@@ -27,6 +37,7 @@ final class Outlets {
     private final long[] servedSince;
     private final long[] servedSerial;
     private final IntSet walked;
+    private boolean walkWasCutShort;
 
     Outlets(Circuit circuit, View view, Ages ages) {
         this.circuit = circuit;
@@ -64,6 +75,10 @@ final class Outlets {
         }
     }
 
+    boolean hasSinks(int wire) {
+        return outlook(wire).sinks().length > 0;
+    }
+
     /** Orders outputs of one router. */
     boolean before(int leftWire, int rightWire) {
         return queues.before(leftWire, rightWire);
@@ -78,14 +93,27 @@ final class Outlets {
         }
     }
 
-    /** An output whose item reached all its sinks needs no clock of its own, since theirs have moved on. */
+    /**
+     * The sinks that the item reached move on by their own clocks, and younger ones keep their places. One that it passed
+     * over, as a filter would, goes to the back, or the output would be preferred for its sake for ever.
+     */
     void served(int wire, IntSet usedEnds) {
-        int[] sinks = outlook(wire).sinks();
-        boolean reachedAll = sinks.length > 0;
+        Outlook outlook = outlook(wire);
+        int[] sinks = outlook.sinks();
+        long reachedSince = Ages.NEVER;
         for (int sink : sinks) {
-            reachedAll &= usedEnds.contains(sink);
+            if (usedEnds.contains(sink)) {
+                reachedSince = Math.min(reachedSince, ages.since(sink));
+            }
         }
-        servedSince[wire] = reachedAll ? Long.MIN_VALUE : ages.latest();
+        for (int i = 0; i < sinks.length; i++) {
+            if (usedEnds.contains(sinks[i])) {
+                outlook.floors()[i] = Long.MIN_VALUE;
+            } else if (ages.since(sinks[i]) <= reachedSince) {
+                outlook.floors()[i] = ages.latest();
+            }
+        }
+        servedSince[wire] = ages.latest();
         servedSerial[wire] = ages.nextSerial();
         int router = circuit.atomOf[wire];
         if (queues.queueOf(wire) == router) {
@@ -101,15 +129,13 @@ final class Outlets {
                 return Ages.NEVER;
             }
         }
-        if (outlook.sinks().length == 0) {
-            return servedSince[wire];
-        }
+        int[] sinks = outlook.sinks();
         long since = Ages.NEVER - 1;
-        for (int sink : outlook.sinks()) {
-            since = Math.min(since, ages.since(sink));
+        for (int i = 0; i < sinks.length; i++) {
+            since = Math.min(since, Math.max(ages.since(sinks[i]), outlook.floors()[i]));
         }
-        // An output that drops its items leaves its sinks waiting, and must not be preferred for that for ever.
-        return Math.max(since, servedSince[wire]);
+        // What has no clock in sight takes its turn.
+        return sinks.length == 0 || (outlook.hasMore() && since == Ages.NEVER - 1) ? servedSince[wire] : since;
     }
 
     /** Returns whether the wire's place changed. */
@@ -151,7 +177,13 @@ final class Outlets {
     private Outlook outlook(int wire) {
         Outlook outlook = outlooks[wire];
         if (outlook == null) {
-            outlook = new Outlook(walk(circuit.nodeOf[wire], true), walk(circuit.nodeOf[wire], false));
+            int[] required = walk(circuit.nodeOf[wire], true);
+            int[] reached = walk(circuit.nodeOf[wire], false);
+            // An item that is only drained serves the writers that it meets.
+            int[] sinks = reached.length == 0 ? required : reached;
+            long[] floors = new long[sinks.length];
+            Arrays.fill(floors, Long.MIN_VALUE);
+            outlook = new Outlook(required, sinks, floors, walkWasCutShort);
             outlooks[wire] = outlook;
         }
         return outlook;
@@ -163,6 +195,7 @@ final class Outlets {
         walked.clear();
         walked.add(start);
         int budget = MAX_WIRES_WALKED;
+        int spare = MAX_WIRES_OF_ROUTERS;
         for (int i = 0; i < walked.size() && budget > 0; i++) {
             int[] readers = circuit.readers[walked.get(i)];
             for (int reader = 0; reader < readers.length && budget > 0; reader++, budget--) {
@@ -177,6 +210,12 @@ final class Outlets {
                     for (int out = circuit.firstOutput[atom]; out < circuit.firstWire[atom + 1]; out++) {
                         walked.add(circuit.nodeOf[out]);
                     }
+                    int outputs = circuit.firstWire[atom + 1] - circuit.firstOutput[atom];
+                    if (kind == Kind.ROUTER && outputs > 2) {
+                        int more = Math.min(spare, WIRES_PER_OUTPUT * outputs);
+                        budget += more;
+                        spare -= more;
+                    }
                 }
             }
             int[] writers = circuit.writers[walked.get(i)];
@@ -184,6 +223,7 @@ final class Outlets {
                 terminals.add(circuit.atomOf[writers[0]]);
             }
         }
+        walkWasCutShort = budget == 0;
         return terminals.toArray();
     }
 }

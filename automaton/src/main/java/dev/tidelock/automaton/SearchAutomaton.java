@@ -4,8 +4,10 @@ import dev.tidelock.automaton.Judge.Leniency;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds each step afresh: takes the longest-waiting seed, completes a candidate from it, and has that judged. */
@@ -23,6 +25,7 @@ final class SearchAutomaton implements Automaton {
     private final Seeds seeds;
     private final Search search;
     private final Effects effects;
+    private final boolean hasRoutedRivals;
     /** Ends, then the routers that they affect, and the seed of the last step. */
     private final IntSet changed;
 
@@ -30,6 +33,7 @@ final class SearchAutomaton implements Automaton {
     private final @Nullable Outlets outlets;
     private final @Nullable Judge judge;
     private final @Nullable Overruled overruled;
+    private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
 
     SearchAutomaton(List<Fragment> fragments, Ends ends) {
@@ -46,6 +50,8 @@ final class SearchAutomaton implements Automaton {
         seeds = new Seeds(circuit, ages, this::open);
         search = new Search(circuit, view, preferences, true, effort);
         effects = new Effects(circuit, seen);
+        hasRoutedRivals = circuit.has(Kind.ROUTER)
+                && Arrays.stream(circuit.kind).filter(Kind.SOURCE::equals).count() > 1;
         changed = new IntSet(circuit.atoms);
         wakeOrigins();
     }
@@ -72,6 +78,7 @@ final class SearchAutomaton implements Automaton {
             wakeOrigins();
             throw ranOut;
         } finally {
+            ages.endDeferrals(changed);
             seen.ends = ends;
         }
     }
@@ -87,6 +94,11 @@ final class SearchAutomaton implements Automaton {
     }
 
     @Override
+    public List<Integer> partners(int end, IntPredicate expected, Patience patience) {
+        return explainer().partners(end, expected, patience);
+    }
+
+    @Override
     public List<Obstacle> explain(int end, Ends others, Patience patience) {
         return new Explainer(circuit, others).explain(end, patience);
     }
@@ -96,6 +108,14 @@ final class SearchAutomaton implements Automaton {
             explainer = new Explainer(circuit, ends);
         }
         return explainer;
+    }
+
+    private OlderReaders olderReaders() {
+        if (olderReaders == null) {
+            Search probe = new Search(circuit, view, preferences, true, effort);
+            olderReaders = new OlderReaders(circuit, Objects.requireNonNull(outlets), ages, probe);
+        }
+        return olderReaders;
     }
 
     private void wakeOrigins() {
@@ -142,7 +162,7 @@ final class SearchAutomaton implements Automaton {
 
     private boolean searchAll(Leniency leniency, Step step) {
         for (int seed = seeds.poll(); seed != Circuit.NONE; seed = seeds.poll()) {
-            if (searchFrom(seed, leniency, step)) {
+            if (searchFrom(seed, leniency, step, hasRoutedRivals)) {
                 changed.add(seed);
                 return true;
             }
@@ -170,7 +190,7 @@ final class SearchAutomaton implements Automaton {
         return false;
     }
 
-    private boolean searchFrom(int seed, Leniency leniency, Step step) {
+    private boolean searchFrom(int seed, Leniency leniency, Step step, boolean givesWay) {
         Colouring candidate = search.colouring;
         int objections = 0;
         int doubts = 0;
@@ -178,6 +198,14 @@ final class SearchAutomaton implements Automaton {
         search.reset();
         search.seed(seed);
         while (search.solve()) {
+            if (ages.defer(seed, candidate.mode[seed], seeds.firstSince())) {
+                seeds.add(seed);
+                return false;
+            }
+            int owed = givesWay ? olderReaders().sourceOwed(candidate, seed) : Circuit.NONE;
+            if (owed != Circuit.NONE) {
+                return searchFrom(owed, leniency, step, false) || searchFrom(seed, leniency, step, false);
+            }
             if ((search.mayHaveStrays() && Strays.in(circuit, candidate)) || !describe(step)) {
                 search.reject();
                 continue;
@@ -253,11 +281,11 @@ final class SearchAutomaton implements Automaton {
                 continue;
             }
             switch (circuit.kind[atom]) {
-                case SOURCE, SPOUT -> ages.served(atom, candidate.mode[atom]);
+                case SOURCE, SPOUT -> ages.served(atom);
                 case RULES -> {
                     preferences.firstRule()[atom] = candidate.mode[atom] + 1;
                     if (circuit.rules(atom).rows[candidate.mode[atom]].originates) {
-                        ages.served(atom, 0);
+                        ages.served(atom);
                     }
                 }
                 case ROUTER -> {
@@ -302,6 +330,11 @@ final class SearchAutomaton implements Automaton {
         @Override
         public long since(int end) {
             return ends.since(end);
+        }
+
+        @Override
+        public long since(int end, int choice) {
+            return ends.since(end, choice);
         }
 
         @Override

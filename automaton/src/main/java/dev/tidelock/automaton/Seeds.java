@@ -80,6 +80,12 @@ final class Seeds {
         return Circuit.NONE;
     }
 
+    /** No seed that competes has waited longer than since then. */
+    long firstSince() {
+        int entry = queues.first(main);
+        return entry == Queues.NONE ? Ages.NEVER : queues.since(entry);
+    }
+
     /** Puts a seed to sleep after a search that failed on these ends and routers. Its own change wakes it anyway. */
     void park(int seed, IntSet reads) {
         if (reads.size() == (reads.contains(seed) ? 2 : 1)) {

@@ -181,6 +181,11 @@ final class Rig implements Ends {
     }
 
     @Override
+    public long since(int end, int choice) {
+        return requests.get(end).get(choice).since();
+    }
+
+    @Override
     public @Nullable Value item(int end, int choice) {
         return choice < requests.get(end).size() ? requests.get(end).get(choice).item() : null;
     }

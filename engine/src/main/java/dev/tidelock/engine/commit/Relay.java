@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.link.Urgency;
@@ -56,6 +57,10 @@ final class Relay {
         if (coordinator >= 0 && !path.subList(coordinator, path.size()).equals(route)) {
             forward(notice.addAllRoute(path.subList(coordinator, path.size()).reversed())
                     .build());
+        }
+        Piece below = topology.piece(route.getFirst());
+        if (below != null && !below.route.equals(route.reversed())) {
+            forward(notice.clearRoute().addAllRoute(below.route).build());
         }
     }
 

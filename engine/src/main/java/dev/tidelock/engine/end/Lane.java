@@ -27,6 +27,7 @@ public abstract class Lane {
 
     private long free;
     private long sinceBeforeHolds;
+    private long positionBeforeHolds;
 
     /** The positions below this were there at {@code datedTicket}. */
     private long datedLimit = Long.MIN_VALUE;
@@ -114,7 +115,10 @@ public abstract class Lane {
 
     /** A step uses {@code index}, and the lane goes behind the others. */
     void advancePast(long index) {
-        sinceBeforeHolds = isHeld() ? sinceBeforeHolds : since;
+        if (!isHeld()) {
+            sinceBeforeHolds = since;
+            positionBeforeHolds = position();
+        }
         if (isFree()) {
             end.unlist(this);
         }
@@ -126,12 +130,12 @@ public abstract class Lane {
         }
     }
 
-    /** Frees what was held by rounds that came to nothing. The lane was not served, so it gets its place back. */
+    /** Frees what was held by rounds that came to nothing. Unless an earlier one served the lane, it gets its place back. */
     public void rewind() {
         boolean wasHeld = isHeld();
         cursor = position();
         refresh();
-        if (wasHeld && isFree()) {
+        if (wasHeld && isFree() && position() == positionBeforeHolds) {
             end.unlist(this);
             end.list(this, sinceBeforeHolds);
             ageUnreported = true;

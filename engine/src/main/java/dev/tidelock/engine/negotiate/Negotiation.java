@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers}, {@link Subtree}, {@link Claims} and {@link
- * Reservations} bring together what the fragments can do, and the {@link Planner} finds steps in it.
+ * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers}, {@link Subtree}, {@link Claims}, {@link
+ * Reservations} and the {@link Gathering} bring together what the fragments can do, and the {@link Planner} finds steps in it.
  */
 public final class Negotiation {
     final Region region;
@@ -25,6 +25,7 @@ public final class Negotiation {
     final Claims claims;
     final Reservations reservations;
 
+    final Gathering gathering;
     private final Planner planner;
     private @Nullable View view;
 
@@ -37,6 +38,7 @@ public final class Negotiation {
         this.offers = new Offers(this);
         this.claims = new Claims(this);
         this.reservations = new Reservations(this);
+        this.gathering = new Gathering(this);
         this.planner = new Planner(region, commit.coordinator);
     }
 
@@ -48,6 +50,7 @@ public final class Negotiation {
     }
 
     void dropView() {
+        gathering.forget();
         if (view != null) {
             view.discard();
             view = null;
@@ -64,6 +67,7 @@ public final class Negotiation {
 
     public void plan() {
         reservations.noteActivity();
+        gathering.noteActivity();
         if (region.part.isRunning() && !claims.isYielding() && planner.plan(view())) {
             region.schedule();
         }

@@ -137,8 +137,9 @@ final class Reservations {
         }
     }
 
-    private void tellChildren(boolean again) {
+    void tellChildren(boolean again) {
         Set<Messages.Reservation.End> reserved = new LinkedHashSet<>(fromAbove);
+        negotiation.gathering.ends().forEach(end -> reserved.add(name(end)));
         lacks.values()
                 .forEach(lack -> lack.ends().stream()
                         .filter(end -> !lack.hasBeenUsed(end))
@@ -161,7 +162,7 @@ final class Reservations {
     }
 
     /** The child behind which it lies, or this shard. */
-    private static int wayTo(Piece piece) {
+    static int wayTo(Piece piece) {
         return piece.route.get(piece.isOwn() ? 0 : 1);
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A view's ends at one instant, for a search on another thread. Like an offer it grows stale, so its steps are checked. */
 final class Snapshot implements Ends {
     /** The first free item of a lane. */
-    private record Head(Lane lane, long index, Value item) {
+    private record Head(Lane lane, long index, Value item, long since) {
         @SuppressWarnings("ReferenceEquality")
         boolean waits() {
             return lane.isFree() && lane.cursor == index && lane.item(index) == item;
@@ -62,6 +62,11 @@ final class Snapshot implements Ends {
     @Override
     public long since(int end) {
         return states.get(end).since();
+    }
+
+    @Override
+    public long since(int end, int choice) {
+        return states.get(end).heads().get(choice).since();
     }
 
     @Override
@@ -121,7 +126,7 @@ final class Snapshot implements Ends {
         LiveEnd end = view.end(index);
         List<Head> heads = new ArrayList<>(0);
         for (Lane lane; end.kind().source() && (lane = end.choice(heads.size())) != null; ) {
-            heads.add(new Head(lane, lane.cursor, lane.item(lane.cursor)));
+            heads.add(new Head(lane, lane.cursor, lane.item(lane.cursor), lane.since));
         }
         return new State(
                 view.ready(index),

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Chore;
@@ -18,12 +20,15 @@ import java.util.TreeSet;
  * A fragment's place in its region's spanning tree. Each fragment tells its neighbours its path from the best root that
  * it knows, and adopts the best path that does not already pass through itself. So the tree mends itself around a lost
  * link, and each side of a partition grows its own.
+ *
+ * <p>The best path is the first in the order of a dictionary, which makes the tree a depth-first one: of two neighbours,
+ * one is above the other. So every step has a fragment of its own that sees all of it, and needs no other to decide it.
  */
 final class Tree {
     static final int NO_PARENT = -1;
 
-    private static final Comparator<Messages.Standing> BEST_FIRST =
-            Comparator.comparingInt(Messages.Standing::getRootRank).thenComparingInt(Messages.Standing::getPathCount);
+    private static final Comparator<Iterable<Integer>> AS_IN_A_DICTIONARY =
+            Comparators.lexicographical(Comparator.<Integer>naturalOrder());
 
     private final Negotiation negotiation;
     private final Region region;
@@ -119,7 +124,10 @@ final class Tree {
         Optional<Messages.Standing> best = standings.values().stream()
                 .filter(standing -> standing.getRootRank() < ownRank
                         && !standing.getPathList().contains(shard))
-                .min(BEST_FIRST);
+                .min(Comparator.comparingInt(Messages.Standing::getRootRank)
+                        .thenComparing(
+                                standing -> Iterables.concat(standing.getPathList(), List.of(shard)),
+                                AS_IN_A_DICTIONARY));
         List<Integer> bestPath =
                 new ArrayList<>(best.map(Messages.Standing::getPathList).orElse(List.of()));
         bestPath.add(shard);

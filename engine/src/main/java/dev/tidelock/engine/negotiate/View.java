@@ -22,6 +22,9 @@ final class View implements Ends {
     private final Chain self;
     private final LiveEnd[] ends;
 
+    /** The ends that a {@link Gathering} keeps from all steps for now. */
+    private final BitSet withheld = new BitSet();
+
     /** Null unless another thread has the automaton. */
     private @Nullable BitSet heldWakes;
 
@@ -52,6 +55,18 @@ final class View implements Ends {
         }
     }
 
+    void withhold(int end, boolean withholds) {
+        if (withheld.get(end) != withholds) {
+            withheld.set(end, withholds);
+            wake(end);
+        }
+    }
+
+    /** Whether it is ready, unless it is withheld. */
+    boolean isAvailable(int end) {
+        return !ends[end].leftToParent && ends[end].isReadyFor(self);
+    }
+
     void holdWakes() {
         heldWakes = new BitSet();
     }
@@ -73,7 +88,7 @@ final class View implements Ends {
 
     @Override
     public boolean ready(int end) {
-        return !ends[end].leftToParent && ends[end].isReadyFor(self);
+        return !withheld.get(end) && isAvailable(end);
     }
 
     @Override
@@ -88,13 +103,18 @@ final class View implements Ends {
 
     @Override
     public boolean certain(int end) {
-        return !ends[end].leftToParent && ends[end].admits(self) && ends[end].isCertain();
+        return !withheld.get(end) && !ends[end].leftToParent && ends[end].admits(self) && ends[end].isCertain();
     }
 
     @Override
     public long since(int end) {
         Lane first = ends[end].first();
         return first == null ? ends[end].servedTicket : first.since;
+    }
+
+    @Override
+    public long since(int end, int choice) {
+        return requireNonNull(ends[end].choice(choice)).since;
     }
 
     @Override

@@ -62,6 +62,24 @@ class DoubtTest {
         assertThat(second.taken).containsExactly(item(2), item(3));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void aShardThatAStepDoesNotTouchNeverHoldsItUp(int delayMillis) {
+        Lockstep cluster = new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
+        Service writer = cluster.open("pb");
+        Service reader = cluster.open("tc");
+        Runnable traffic = () -> {
+            writer.keepOpen(8);
+            reader.keepOpen(8);
+        };
+        cluster.run(200 + delayMillis, traffic);
+        cluster.host(0).paused = true;
+        long cutMillis = cluster.millis();
+        cluster.run(3000, traffic);
+
+        assertThat(reader.longestGapMillis(cutMillis)).isLessThan(1500);
+    }
+
     private static void silenceOncePrepared(Lockstep cluster, int coordinator) {
         cluster.runUntil(1000, () -> cluster.count("prepares") > 0);
         cluster.host(coordinator).paused = true;

@@ -67,7 +67,11 @@ final class Lockstep {
                 () -> millis * Clock.MILLISECOND, () -> nanosPerReading, Machine.NONE.turnNanos(), jobs::add);
         private final int shard;
         private final ShardState log;
-        private final Deque<Posted> outbox = new ArrayDeque<>();
+        private final Map<Integer, Deque<Posted>> outboxes = new TreeMap<>();
+
+        /** What frames to some shards take on top of {@link #distance}. */
+        private final Map<Integer, Integer> detours = new TreeMap<>();
+
         private final Deque<Turn> uncommitted = new ArrayDeque<>();
         private boolean deposed;
 
@@ -101,7 +105,10 @@ final class Lockstep {
             if (turn.record() != null) {
                 uncommitted.add(turn);
             }
-            turn.frames().forEach(frame -> outbox.add(new Posted(frame, millis + distance)));
+            for (Turn.Frame frame : turn.frames()) {
+                outboxes.computeIfAbsent(frame.shard(), _ -> new ArrayDeque<>())
+                        .add(new Posted(frame, millis + distance + detours.getOrDefault(frame.shard(), 0)));
+            }
             largestBurstBytes = Math.max(
                     largestBurstBytes,
                     turn.frames().stream()
@@ -110,6 +117,10 @@ final class Lockstep {
         }
 
         private void send() {
+            outboxes.values().forEach(this::send);
+        }
+
+        private void send(Deque<Posted> outbox) {
             while (!delayed && !outbox.isEmpty() && outbox.element().dueMillis() <= millis) {
                 Turn.Frame frame = outbox.remove().frame();
                 largestFrameBytes = Math.max(largestFrameBytes, frame.bytes().size());
@@ -169,6 +180,12 @@ final class Lockstep {
     void spread(int roundTripMillis) {
         hosts.values().forEach(host -> host.distance = roundTripMillis / 2);
         run(roundTripMillis);
+    }
+
+    /** Puts two shards' present leaders so far apart. */
+    void spread(int one, int other, int roundTripMillis) {
+        host(one).detours.put(other, roundTripMillis / 2);
+        host(other).detours.put(one, roundTripMillis / 2);
     }
 
     Host hostOf(String port) {

@@ -1,0 +1,85 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests are served in the order of their arrival, whatever lies between them. */
+class OrderTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a=0 b=1 hub=2 out=2 alarms=2 go=2"})
+    void aPutThatCannotFlowLendsItsAgeToNobody(String placement) {
+        for (String gate : List.of("sync(go, alarms)", "syncdrain(go, hub)")) {
+            Lockstep cluster = new Lockstep(
+                    "(a, b, go, out, alarms) { sync(a, hub) sync(b, hub) sync(hub, out) %s".formatted(gate)
+                            + " filter<\"value < 0\">(hub, alarms) }",
+                    placement);
+            IntStream.range(0, 6)
+                    .forEach(number -> cluster.open("go", "go " + number).put(item(0)));
+            cluster.run(100);
+            cluster.open("a", "stuck").put(item(-1));
+            putInTurn(cluster, "b", "b", "a", "a", "b");
+
+            assertThat(takeAll(cluster, 5)).containsExactly(1, 2, 3, 4, 5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40})
+    void readersBehindNestedRoutersAreServedInTurn(int width) {
+        Lockstep cluster = new Lockstep(
+                "(in, x[1..%1$d], y[1..%1$d]) { xrouter(in, l, r) xrouter(l, x[1..%1$d]) xrouter(r, y[1..%1$d]) }"
+                        .formatted(width),
+                "");
+        List<Service> readers = List.of("x[" + width + "]", "x[1]", "y[" + width + "]", "y[1]").stream()
+                .map(cluster::open)
+                .toList();
+        for (Service reader : readers) {
+            reader.take();
+            cluster.run(100);
+        }
+        Service writer = cluster.open("in");
+        IntStream.range(0, 4).forEach(number -> writer.put(item(number)));
+        cluster.run(100);
+
+        assertThat(readers).flatMap(reader -> reader.taken).containsExactly(item(0), item(1), item(2), item(3));
+    }
+
+    @Test
+    void aWriterDrawsNoItemAwayFromAnOlderReader() {
+        Lockstep cluster = new Lockstep("(a, b, x) { xrouter(a, x, l) syncdrain(l, b) }", "");
+        Service reader = cluster.open("x");
+        reader.take();
+        cluster.run(100);
+        cluster.open("b").put(item(2));
+        cluster.run(100);
+        cluster.open("a").put(item(1));
+        cluster.run(100);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    private static void putInTurn(Lockstep cluster, String... ports) {
+        for (int number = 1; number <= ports.length; number++) {
+            cluster.run(100);
+            cluster.open(ports[number - 1], "writer " + number).put(item(number));
+        }
+        cluster.run(100);
+    }
+
+    private static List<Integer> takeAll(Lockstep cluster, int count) {
+        Service reader = cluster.open("out");
+        for (int take = 0; take < count; take++) {
+            reader.take();
+            cluster.run(100);
+        }
+        return reader.taken.stream()
+                .map(value -> Integer.valueOf(value.bytes().toStringUtf8()))
+                .toList();
+    }
+}
