@@ -320,6 +320,11 @@ public final class EngineHost implements Leadership {
         }
 
         @Override
+        public long timeOfDayNanos() {
+            return System.currentTimeMillis() * 1_000_000;
+        }
+
+        @Override
         public void runAside(long deployment, Job job) {
             jobs.start(deployment, job);
         }

@@ -170,7 +170,7 @@ public final class Stocks {
     /** Its saved requests are left out, or they would fire whenever the port came back. */
     private static Effect.Orphan orphan(EndStore port, RecordWriter scratch) {
         port.describe(0, effect -> {
-            if (!(effect instanceof Effect.Await)) {
+            if (!(effect instanceof Effect.Await || effect instanceof Effect.Since)) {
                 scratch.write(effect);
             }
         });

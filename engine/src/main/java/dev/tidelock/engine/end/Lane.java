@@ -96,7 +96,10 @@ public abstract class Lane {
 
     /** Its first free position has waited so long, partly before this leader knew of it. */
     public void backdate(long waitedNanos) {
-        long earlier = end.region.context.ticket() - waitedNanos;
+        backdateTo(end.region.context.ticket() - waitedNanos);
+    }
+
+    public void backdateTo(long earlier) {
         if (isFree() && earlier < since) {
             end.unlist(this);
             end.list(this, earlier);

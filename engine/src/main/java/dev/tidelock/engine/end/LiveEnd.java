@@ -254,8 +254,9 @@ public abstract class LiveEnd {
     void list(Lane lane, long since) {
         chosen = null;
         lane.since = since;
-        lane.next = null;
-        lane.previous = last;
+        boolean oldest = first != null && first.since > since;
+        lane.next = oldest ? first : null;
+        lane.previous = oldest ? null : last;
         while (lane.previous != null && lane.previous.since > since) {
             lane.next = lane.previous;
             lane.previous = lane.previous.previous;

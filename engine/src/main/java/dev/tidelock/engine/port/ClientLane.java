@@ -122,6 +122,13 @@ public final class ClientLane extends Lane {
     public void refresh() {
         super.refresh();
         reviewDoubts();
+        notePlace();
+    }
+
+    @Override
+    public void backdateTo(long earlier) {
+        super.backdateTo(earlier);
+        notePlace();
     }
 
     /** The unsettled operations before the first that has not arrived. */
@@ -291,6 +298,12 @@ public final class ClientLane extends Lane {
         inherited = 0;
         super.rewind();
         sweep.schedule();
+    }
+
+    private void notePlace() {
+        if (durable != null) {
+            durable.notePlace();
+        }
     }
 
     private void noteSign() {

@@ -36,15 +36,22 @@ final class DurableWaiting {
     /** Whether a request without a timeout may be waiting. */
     private boolean needsLease;
 
+    /** The place that the log has is yet to be given back to the lane. */
+    private boolean placeIsUnread;
+
     DurableWaiting(ClientLane lane) {
         this.lane = lane;
         this.ledger = lane.ledger;
         this.context = lane.part.context;
-        this.save = new Chore(context.sweeping::add, this::saveChanges);
+        this.save = new Chore(context.sweeping::add, () -> {
+            saveChanges();
+            savePlace();
+        });
     }
 
-    /** Lets the saved requests wait again. Nothing says how long they have waited, so their time starts afresh. */
+    /** Lets the saved requests wait again. They keep their place, and their timeouts start afresh. */
     void restore() {
+        ledger.savedPlace().ifPresent(this::restorePlace);
         for (Effect.Await run : ledger.savedRequests()) {
             PortSession asker = PortSession.restored(context, run.terms().ticket());
             if (run.terms().value() == null) {
@@ -105,6 +112,13 @@ final class DurableWaiting {
         firstChanged = pastChanged;
     }
 
+    /** The lane may have another place in its port's queue. */
+    void notePlace() {
+        if (lane.isFree() && !lane.isHeld()) {
+            save.schedule();
+        }
+    }
+
     /** A session has come or gone. The lease runs while the client has none. */
     void noteSign() {
         if (lease != null) {
@@ -112,6 +126,27 @@ final class DurableWaiting {
         }
         boolean runs = needsLease && lane.sessions.isEmpty() && lane.waiting.count() > 0;
         lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
+    }
+
+    private void restorePlace(Effect.Since place) {
+        placeIsUnread = true;
+        context.timeOfDay.read(place.timeNanos(), ticket -> {
+            placeIsUnread = false;
+            if (lane.cursor == place.seq()) {
+                lane.backdateTo(ticket);
+            }
+        });
+    }
+
+    private void savePlace() {
+        boolean waits = lane.isFree() && !lane.isHeld() && ledger.savedTerms(lane.position()) != null;
+        if (waits && !placeIsUnread && lane.part.isRunning() && lane.port.store.holds(ledger)) {
+            Effect.Since place = new Effect.Since(
+                    lane.port.store.index(), lane.id, lane.position(), context.timeOfDay.of(lane.since));
+            if (!place.equals(ledger.savedPlace().orElse(null))) {
+                lane.part.write(place);
+            }
+        }
     }
 
     /** The log has any number of takes as one run, so they must take hardly more memory here. */

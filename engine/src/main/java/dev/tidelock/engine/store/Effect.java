@@ -62,6 +62,9 @@ public sealed interface Effect {
      */
     record Terms(long timeoutNanos, long ticket, @Nullable Value value) {}
 
+    /** The client's saved request {@code seq}, while it is the first, has had its place in the queue since that time of day. */
+    record Since(int end, int lane, long seq, long timeNanos) implements Effect {}
+
     /** Those saved requests no longer wait. One that is settled needs no withdrawal. */
     record Withdraw(int end, int lane, long firstSeq, long lastSeq) implements Effect {}
 

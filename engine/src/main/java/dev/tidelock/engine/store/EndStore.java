@@ -120,6 +120,7 @@ public final class EndStore {
             out.accept(ledger.outcome(seq));
         }
         ledger.savedRequests().forEach(out);
+        ledger.savedPlace().ifPresent(out);
     }
 
     void add(int lane, String client, long done) {

@@ -45,6 +45,7 @@ public final class Format {
     // From GENERATIONS_VERSION on.
     static final int GENERATION = 25;
     static final int TOMBSTONE = 26;
+    static final int SINCE = 27;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.model.Value;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,15 @@ public final class Ledger {
             saved = new SavedRequests();
         }
         saved.put(await.firstSeq(), await.lastSeq(), await.terms());
+    }
+
+    /** Empty unless the first unsettled request is saved, and its place too. */
+    public Optional<Effect.Since> savedPlace() {
+        return saved == null ? Optional.empty() : saved.place(nextSeq);
+    }
+
+    void place(Effect.Since since) {
+        requireNonNull(saved).place = since;
     }
 
     void withdraw(Effect.Withdraw withdraw) {

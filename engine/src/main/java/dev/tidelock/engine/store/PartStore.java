@@ -122,6 +122,8 @@ public final class PartStore {
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
             case Effect.Await await ->
                 ends.get(await.end()).ledger(await.lane()).save(await);
+            case Effect.Since since ->
+                ends.get(since.end()).ledger(since.lane()).place(since);
             case Effect.Withdraw withdraw ->
                 ends.get(withdraw.end()).ledger(withdraw.lane()).withdraw(withdraw);
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());

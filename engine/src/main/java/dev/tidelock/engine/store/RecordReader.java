@@ -81,6 +81,7 @@ public final class RecordReader {
             case Format.DONE -> new Effect.Done(end(), small(), number());
             case Format.AWAIT ->
                 new Effect.Await(end(), small(), number(), number(), new Effect.Terms(number(), number(), value()));
+            case Format.SINCE -> new Effect.Since(end(), small(), number(), number());
             case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
             case Format.DELIVERED -> new Effect.Delivered(end(), number());

@@ -52,7 +52,9 @@ public final class RecordWriter {
                     || effect instanceof Effect.Withdraw
                     || effect instanceof Effect.Locate) {
                 version = Math.max(version, Format.WAITING_VERSION);
-            } else if (effect instanceof Effect.Generation || effect instanceof Effect.Tombstone) {
+            } else if (effect instanceof Effect.Generation
+                    || effect instanceof Effect.Tombstone
+                    || effect instanceof Effect.Since) {
                 version = Format.GENERATIONS_VERSION;
             }
         } catch (IOException e) {
@@ -95,6 +97,10 @@ public final class RecordWriter {
                 numbers(Format.AWAIT, await.end(), await.lane(), await.firstSeq(), await.lastSeq());
                 numbers(await.terms().timeoutNanos(), await.terms().ticket());
                 value(await.terms().value());
+            }
+            case Effect.Since since -> {
+                numbers(Format.SINCE, since.end(), since.lane());
+                numbers(since.seq(), since.timeNanos());
             }
             case Effect.Withdraw withdraw ->
                 numbers(Format.WITHDRAW, withdraw.end(), withdraw.lane(), withdraw.firstSeq(), withdraw.lastSeq());

@@ -5,6 +5,7 @@ import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One client's saved requests, as runs of seqs with the same terms. A thousand takes are one run. */
@@ -13,6 +14,12 @@ final class SavedRequests {
 
     /** No run ends before this seq, so until it is reached there is nothing to let go of. */
     private long firstEnd = Long.MAX_VALUE;
+
+    Effect.@Nullable Since place;
+
+    Optional<Effect.Since> place(long nextSeq) {
+        return Optional.ofNullable(place).filter(since -> since.seq() == nextSeq && terms(nextSeq) != null);
+    }
 
     Effect.@Nullable Terms terms(long seq) {
         return runs.get(seq);

@@ -25,6 +25,7 @@ public final class Context {
     public final Links links;
     public final Timers timers = new Timers();
 
+    public final TimeOfDay timeOfDay = new TimeOfDay(this);
     public final Firing firing;
 
     /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */

@@ -61,7 +61,10 @@ final class Samples {
     }
 
     private static List<Effect> generationEffects() {
-        return List.of(new Effect.Generation(IN, 0, Long.MAX_VALUE), new Effect.Tombstone(OUT, Long.MIN_VALUE, -12));
+        return List.of(
+                new Effect.Generation(IN, 0, Long.MAX_VALUE),
+                new Effect.Tombstone(OUT, Long.MIN_VALUE, -12),
+                new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L));
     }
 
     private static List<Effect> waitingEffects() {

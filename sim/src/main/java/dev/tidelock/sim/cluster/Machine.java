@@ -16,6 +16,7 @@ final class Machine implements Host {
     private final Consumer<Job> jobs;
     private final Map<Integer, Long> heardNanos = new HashMap<>();
     private long processorNanos;
+    long clockErrorNanos;
 
     Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
         this.turnNanos = turnNanos;
@@ -32,6 +33,11 @@ final class Machine implements Host {
     public long nanos() {
         processorNanos += nanosPerReading.getAsLong();
         return processorNanos;
+    }
+
+    @Override
+    public long timeOfDayNanos() {
+        return simulatedNanos.getAsLong() + clockErrorNanos;
     }
 
     @Override

@@ -63,7 +63,7 @@ final class Lockstep {
 
         private final Deque<dev.tidelock.engine.Host.Job> jobs = new ArrayDeque<>();
 
-        private final Machine machine = new Machine(
+        final Machine machine = new Machine(
                 () -> millis * Clock.MILLISECOND, () -> nanosPerReading, Machine.NONE.turnNanos(), jobs::add);
         private final int shard;
         private final ShardState log;

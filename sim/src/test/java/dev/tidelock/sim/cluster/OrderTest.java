@@ -3,10 +3,12 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests are served in the order of their arrival, whatever lies between them. */
@@ -62,6 +64,28 @@ class OrderTest {
         cluster.run(100);
 
         assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 3600", "0, -3600", "1, 0"})
+    void savedPutsKeepTheirOrderThroughFailovers(int otherShard, long clockErrorSeconds) throws IOException {
+        Lockstep cluster = new Lockstep(
+                "(a, b, low, out) { sync(a, high) sync(b, high) prioritymerger(high, low, out) }",
+                "a=0 high=0 low=0 out=0 b=" + otherShard);
+        // The clients are known to their ports in another order.
+        List<String> ports = List.of("a", "b", "a", "a", "b");
+        IntStream.of(5, 4, 3, 2, 1).forEach(number -> cluster.open(ports.get(number - 1), "writer " + number));
+        putInTurn(cluster, ports.toArray(String[]::new));
+
+        cluster.elect(0);
+        cluster.host(0).machine.clockErrorNanos = clockErrorSeconds * 1000 * Clock.MILLISECOND;
+        cluster.run(1000);
+        cluster.open("b", "late").put(item(6));
+        cluster.run(100);
+        cluster.restart(0);
+        cluster.run(1000);
+
+        assertThat(takeAll(cluster, 6)).containsExactly(1, 2, 3, 4, 5, 6);
     }
 
     private static void putInTurn(Lockstep cluster, String... ports) {

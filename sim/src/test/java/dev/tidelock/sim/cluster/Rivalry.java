@@ -94,7 +94,7 @@ final class Rivalry {
                 notes.add("%s keeps %d open".formatted(port, window));
             }
             case 1 -> {
-                long timeoutMillis = 5 + random.nextInt(500);
+                long timeoutMillis = 5L + random.nextInt(500);
                 Stream.of("one", "two", "three")
                         .map(name -> cluster.open(port, name))
                         .forEach(poller -> every(1 + random.nextInt(20), () -> poller.poll(timeoutMillis)));
