@@ -73,6 +73,14 @@ public abstract class Lane {
         return datedTicket;
     }
 
+    /** The ticket since which it has not been served, if a round holds it or it is free. */
+    public long waitingSince() {
+        if (isHeld() && position() == positionBeforeHolds) {
+            return sinceBeforeHolds;
+        }
+        return isFree() ? since : Long.MAX_VALUE;
+    }
+
     /** To be called after the position or the limit has moved. */
     public void refresh() {
         boolean wasFree = isFree();

@@ -45,6 +45,7 @@ final class Gathering {
     private final Map<LiveEnd, Long> pauses = new HashMap<>(0);
 
     private @Nullable Attempt attempt;
+    private long shortRoundTicket;
 
     Gathering(Negotiation negotiation) {
         this.negotiation = negotiation;
@@ -61,6 +62,10 @@ final class Gathering {
     void forget() {
         attempt = null;
         pauses.clear();
+    }
+
+    void noteShortRound() {
+        shortRoundTicket = context.ticket();
     }
 
     /** To be called before steps are planned. */
@@ -113,18 +118,21 @@ final class Gathering {
                 .orElse(0);
         long attemptNanos = ATTEMPT_VOTES * voteNanos;
         pauses.values().removeIf(ticket -> ticket < nowTicket);
+        // A request may then be in one round after another, with partners that expire.
+        boolean fallingShort = nowTicket - shortRoundTicket < BUSY_NANOS;
         List<Lane> waiting = IntStream.range(0, view.size())
                 .mapToObj(view::end)
                 .filter(end -> !end.definition.lossy() && !end.leftToParent && !pauses.containsKey(end))
-                .filter(end -> nowTicket - lastUse(end) > voteNanos)
-                .flatMap(end -> Stream.ofNullable(end.first()))
-                .filter(lane -> nowTicket - lane.since > voteNanos)
-                .sorted(Comparator.comparingLong(lane -> lane.since))
+                .flatMap(end -> fallingShort && end.isHeld() ? end.lanes().stream() : Stream.ofNullable(end.first()))
+                .filter(lane -> lane.waitingSince() < nowTicket - voteNanos)
+                .filter(lane -> nowTicket - lastUse(lane.end) > voteNanos
+                        || (fallingShort && nowTicket - lane.waitingSince() > attemptNanos))
+                .sorted(Comparator.comparingLong(Lane::waitingSince))
                 .limit(ENDS_EXAMINED_AT_A_TIME)
                 .toList();
         Patience patience = new Allowance(context).renew(view);
         for (Lane lane : waiting) {
-            long waitedNanos = nowTicket - lane.since;
+            long waitedNanos = nowTicket - lane.waitingSince();
             List<LiveEnd> ends = step(lane.end, view, nowTicket, patience);
             // A child that sees the whole step has had the first try.
             if (ends.size() > 2 && (!isBehindOneChild(ends) || waitedNanos > 2 * attemptNanos)) {

@@ -92,6 +92,7 @@ public final class Negotiation {
 
     public void noteShortRound() {
         claims.noteShortRound();
+        gathering.noteShortRound();
     }
 
     public boolean seesOthers() {

@@ -1,0 +1,25 @@
+# A site that a step did not touch held it up
+
+**Found by** an independent model tester of steps across cuts (`faults/bystanding_site_blocks_steps.py`).
+
+**How it showed.** Items went from site b to site c. When site a was cut off, with an idle port that cannot fail over, they stopped until the cut healed.
+
+**Cause.** The region's tree was breadth-first. b and c shared a wire but were both children of a, so only a saw their steps, and it decided them. The reader's
+takes stayed in doubt with it.
+
+**Fix.** A fragment adopts the path that is first in dictionary order, which makes the tree depth-first (Collin and Dolev, 1994). In such a tree every wire
+joins a fragment to one above it, so the highest fragment of a step sees all of it, and decides it before it offers anything. A fragment in doubt also asks a
+coordinator that the mended tree has put below it.
+
+**Rejected on paper.**
+- Ranking `durability: site` fragments last. It fails when all are such, or when a shard loses two copies.
+- Letting the root hand each decision to a participant. A round is void if the one before it fails, and rounds with different deciders cannot know that.
+- Letting participants settle a round among themselves. The coordinator may have given it up, for a lease or a room, although all voted for it.
+
+**Cost.** None where the fragments form a tree. Where they form a cycle the tree is deeper: a ring of n is a path of n, and a step across the wire that closes it goes the long way.
+
+**What is left.** A higher fragment still decides a lower one's step while it claims, reserves or gathers its ends, and goes on doing so while its rounds follow each
+other without a break. If it is cut off then and cannot fail over, that step's clients wait for it. Other clients go on: see
+[doubt-blocks-other-clients](doubt-blocks-other-clients.md).
+
+**Test.** `DoubtTest.aShardThatAStepDoesNotTouchNeverHoldsItUp`. Three of its eight moments fail without the fix.
