@@ -76,3 +76,4 @@ Each ran once, with seed 1, on three cores of a crowded machine. `audit/full` wa
 | `moves`, with `balance` | Exit 0. |
 | `absences`, with `terminate-in-cut` | Exit 0, with a wait of 1.61 s. |
 | `feeds`, with `empty-disk-in-cut` and `kill-in-cut` | Exit 4: 2.23 s after the empty disk's return, where 0.2.0's audit had 4.6 to 6.9 s. The kill cost 1.65 s. Two requests lay unread for 1.2 s. |
+| `wide`, with `kill` and `redeploy` | Exit 4. No promise of safety was broken. One put waited 6.31 s as the restarted server took its shard back, and others 3.3 and 2.8 s. Six requests lay unread for over 1 s. Six servers had overloaded the cores, and no other cause was found. |
