@@ -14,8 +14,8 @@ public final class ClusterException extends RuntimeException {
         REFUSED,
         /** A server or the catalog did not answer. The request may yet take effect, and is safe to repeat. */
         UNAVAILABLE,
-        /** A later call has named its subject. An earlier copy may have acted. No server repeats it, though its caller may. */
-        OVERTAKEN
+        /** This copy of a call will never act, and an earlier one may have. No server repeats it, though its caller may. */
+        UNCERTAIN
     }
 
     private final Kind kind;

@@ -163,7 +163,7 @@ final class RunningMember implements Member {
 
     @Override
     public boolean holdsCopies() {
-        return !copies.stored().isEmpty();
+        return !copies.held().isEmpty();
     }
 
     @Override

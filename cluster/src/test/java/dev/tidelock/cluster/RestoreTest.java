@@ -7,7 +7,10 @@ import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.replication.storage.Disk;
@@ -125,6 +128,84 @@ class RestoreTest {
             assertThat(take(cluster, "orders", 1)).isEqualTo("1");
             put(cluster, "invoices", 1);
         }
+    }
+
+    /** Makes a stopped server's view end with this row, as if it had been saved at that stage. */
+    private static void rewindView(TestCluster cluster, String server, Deployment row) throws IOException {
+        try (var files = new DataFolder(cluster.folder(server), server)) {
+            Catalog view = files.load();
+            Catalog beyondTheLog = view.merge(view.resumedAt(view.version() + 1000, List.of(view)));
+            files.save(Catalogs.edited(beyondTheLog, edit -> edit.put(row)));
+        }
+    }
+
+    private static Deployment viewedRow(TestCluster cluster, String server) throws IOException {
+        try (var files = new DataFolder(cluster.folder(server), server)) {
+            return files.load().requireDeployed("queue");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChangeWhoseDefinitionIsLostEndsWhereItsShardsAre(boolean installed) throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
+            cluster.deploy("queue", QUEUE);
+            put(cluster, "queue", 1);
+            backUp(cluster, "a1", CATALOG);
+            cluster.awaitWhole();
+            cluster.stop("a1");
+            Layout before = viewedRow(cluster, "a1").layout();
+            String shard = "groups/shard-" + before.shards().getFirst();
+            TestCluster.copy(cluster.folder("a1").resolve(shard), backupOf("a1", shard));
+            cluster.start("a1");
+            cluster.awaitWhole();
+            cluster.deploy("queue", QUEUE.replace("8", "9"));
+
+            cluster.stop("a1");
+            Layout after = viewedRow(cluster, "a1").layout();
+            rewindView(cluster, "a1", new Deployment("queue", Deployment.Stage.REPLACING, after, before));
+            putBack(cluster, "a1", installed ? new String[] {CATALOG} : new String[] {CATALOG, shard});
+            cluster.start("a1");
+
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+            cluster.awaitWhole();
+        }
+    }
+
+    @Test
+    void aMoveThatIsSettledAgainSparesThePartThatHasComeBack() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("queue", QUEUE, TestCluster.at("*", "a"));
+            put(cluster, "queue", 1);
+            var move = new Deployment.Move(cluster.shardLedBy("a1"), cluster.shardLedBy("b1"));
+            cluster.stop("a1");
+            Layout away = viewedRow(cluster, "a1").layout().moved(move.from(), move.to());
+            cluster.start("a1");
+            TestCluster.await(() -> cluster.shardOf("queue", "in"), shard -> "a1".equals(shard.leader()));
+            send(cluster, "move", "b1");
+            send(cluster, "move", "a1");
+            System.err.println("DBG " + move + away.parts());
+            cluster.stop("a1");
+            System.err.println("DBG " + viewedRow(cluster, "a1"));
+            cluster.start("a1");
+
+            restartWith(cluster, new Deployment("queue", Deployment.Stage.SETTLING, away, null, move));
+            restartWith(
+                    cluster,
+                    new Deployment("queue", Deployment.Stage.RUNNING, away.moved(move.to(), move.from()), null));
+
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    private static void restartWith(TestCluster cluster, Deployment row) throws IOException {
+        List.of(SERVERS).forEach(cluster::stop);
+        for (String server : SERVERS) {
+            rewindView(cluster, server, row);
+        }
+        cluster.start(SERVERS);
+        cluster.awaitStatus(status -> status.catalog().leader() != null
+                && status.connectors().getFirst().state().equals("running"));
     }
 
     @Test

@@ -149,6 +149,22 @@ final class Census {
                 && logs.stream().noneMatch(log -> members.equals(Set.copyOf(log.members())));
     }
 
+    /** Where old folders have elected a leader among themselves: the copies whose logs show that they are from later. */
+    List<String> laterThanLeader(Shard shard) {
+        Map<String, CopyReport> copies = copies(shard.id());
+        boolean led = leader(shard.id())
+                .map(copies::get)
+                .filter(leader -> !shard.copies().containsAll(leader.members()))
+                .isPresent();
+        return !led || shard.moving() || shard.id() == Shard.CATALOG
+                ? List.of()
+                : shard.copies().stream()
+                        .filter(server -> copies.get(server) instanceof CopyReport copy
+                                && copy.logBytes() > 0
+                                && Set.copyOf(copy.members()).equals(Set.copyOf(shard.copies())))
+                        .toList();
+    }
+
     private static boolean hasFollowing(CopyReport leader, Map<String, CopyReport> copies) {
         long deserters = leader.members().stream()
                 .map(copies::get)
@@ -198,7 +214,10 @@ final class Census {
                 needs.add("the copy on " + server + " to catch up");
             }
         }
-        if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
+        List<String> later = laterThanLeader(shard);
+        if (!later.isEmpty()) {
+            needs.add("`recover` from " + later.getFirst() + ", if this lasts, since its leader's log is older");
+        } else if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
             needs.add("`recover`, if this lasts, since its log is from when it had other copies");
         }
         if (shard.moving()) {

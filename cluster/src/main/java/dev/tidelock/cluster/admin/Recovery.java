@@ -53,8 +53,12 @@ final class Recovery {
         catalog.requireServer(request.server());
         Census census = Census.take(catalog, calls, everyone, false);
         // A copy that joined during a move may be a member already, and the only survivor with the latest records.
-        List<String> survivors =
-                shard.holders().stream().filter(census.copies(id)::containsKey).toList();
+        List<String> later = census.laterThanLeader(shard);
+        List<String> survivors = later.isEmpty()
+                ? shard.holders().stream()
+                        .filter(census.copies(id)::containsKey)
+                        .toList()
+                : later;
         List<String> lost = shard.holders().stream()
                 .filter(server -> !survivors.contains(server))
                 .toList();
@@ -66,6 +70,9 @@ final class Recovery {
         boolean outdated = census.hasOutdatedMembers(shard);
         if (!forced && !outdated && census.leader(id).isPresent()) {
             throw refuse(label + " has a leader, and repairs itself");
+        }
+        if (!later.isEmpty() && !later.contains(request.server())) {
+            throw refuse("the copy of " + label + " on " + later.getFirst() + " is newer; recover from there");
         }
         if (!survivors.contains(request.server())) {
             throw refuse("no copy of " + label + " answers on server " + request.server() + "; its copies are on "

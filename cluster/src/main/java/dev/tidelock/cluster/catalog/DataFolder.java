@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final String VIEW = "catalog.json.gz";
+    private static final String TENURES = "copies.json.gz";
+
+    private record Tenures(Map<Integer, Long> versions) {}
 
     private record Stored(String server, Catalog catalog) {}
 
@@ -105,6 +109,25 @@ public final class DataFolder implements AutoCloseable {
     public void save(Catalog catalog) throws IOException {
         disk.replace(
                 directory.resolve(VIEW), Codec.pack(new Stored(server, catalog)).toByteArray());
+    }
+
+    /** By shard, a version of the catalog that gave this server its copy. Empty if that must be learned again. */
+    public Map<Integer, Long> loadTenures() {
+        Path file = directory.resolve(TENURES);
+        try {
+            return disk.kind(file) == Disk.Kind.NOTHING
+                    ? Map.of()
+                    : Codec.unpack(ByteString.copyFrom(Files.readAllBytes(file)), Tenures.class)
+                            .versions();
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("{} cannot be read, and will be learned again: {}", file, e.getMessage());
+            return Map.of();
+        }
+    }
+
+    public void saveTenures(Map<Integer, Long> versions) throws IOException {
+        disk.replace(
+                directory.resolve(TENURES), Codec.pack(new Tenures(versions)).toByteArray());
     }
 
     @Override

@@ -76,6 +76,15 @@ public record Deployment(
         }
     }
 
+    /** The layout whose parts are yet to be installed, if any are. */
+    public @Nullable Layout coming() {
+        return switch (stage) {
+            case FREEZING -> other;
+            case INSTALLING, REPLACING -> layout;
+            default -> null;
+        };
+    }
+
     /** The same move at another stage. */
     public Deployment moving(Stage next, Layout now) {
         return new Deployment(name, next, now, null, move);

@@ -103,7 +103,9 @@ public final class Changes {
                 throw e;
             }
             if (admission.mayHaveActed) {
-                throw Waiting.unavailable("an earlier try may have taken effect; this one found: " + e.getMessage());
+                throw new ClusterException(
+                        ClusterException.Kind.UNCERTAIN,
+                        "an earlier try may have taken effect; this one found: " + e.getMessage());
             }
             writer.accept(edit -> saveRefusal(edit, copy.id(), e));
             throw e;
@@ -183,7 +185,7 @@ public final class Changes {
 
         private ClusterException overtaken(String fate) {
             return new ClusterException(
-                    ClusterException.Kind.OVERTAKEN,
+                    ClusterException.Kind.UNCERTAIN,
                     "a later call about " + subject.label() + " has overtaken this one; " + fate);
         }
     }

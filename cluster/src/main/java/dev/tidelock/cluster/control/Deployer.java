@@ -66,7 +66,7 @@ final class Deployer {
         String name = request.name();
         return whenSettled(name, () -> {
             Deployment running = writer.committed().deployed(name);
-            if (running != null && running.layout().digest().equals(digest)) {
+            if (running != null && running.layout().digest().equals(digest) && !isLost(running.layout())) {
                 return reply(request, running.layout(), false, true, List.of());
             }
             // Only rules can cut a region, and so give its other nodes a choice of sites.
@@ -102,7 +102,9 @@ final class Deployer {
             // An install that cannot end would otherwise hold the name for ever.
             writer.update(edit -> {
                 Deployment stuck = edit.base().deployments().get(name);
-                if (stuck != null && stuck.stage() == Stage.INSTALLING) {
+                if (stuck != null
+                        && (stuck.stage() == Stage.INSTALLING
+                                || (stuck.stage() == Stage.REPLACING && isLost(stuck.layout())))) {
                     edit.put(new Deployment(name, Stage.ABANDONING, stuck.layout(), stuck.other()));
                 }
             });
@@ -127,6 +129,10 @@ final class Deployer {
             LOG.info("Undeployed {}, dropping {} items", name, dropped);
             return new Undeploy.Reply(name, dropped);
         });
+    }
+
+    private boolean isLost(Layout layout) {
+        return writer.definition(layout.id()) == null;
     }
 
     /** Deploys a running connector again, to gather it where it is kept. The caller holds its lock. */

@@ -14,6 +14,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.MoveOrders;
 import dev.tidelock.cluster.shard.Orders;
+import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.Part;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +54,11 @@ final class Relocation {
     /** If this throws, the move should be called off. */
     Deployment move() {
         Layout.PartPlace place = requireNonNull(layout.part(from));
+        // This needs no definition, which a catalog that was put back may lack.
+        StoredPart there = order(to, Orders.LOOK, target(to)).part();
+        if (there != null && there.origin() == place.origin() && there.moves() == place.moves() + 1) {
+            return arrived();
+        }
         List<Part> parts = definition.get().plan().parts();
         Part part = parts.stream()
                 .filter(planned -> planned.shard() == place.origin())
@@ -114,8 +120,13 @@ final class Relocation {
     }
 
     Deployment settle() {
-        locate(layout.shards(), requireNonNull(layout.part(to)), to);
-        order(from, Orders.REMOVE, target(from));
+        Layout.PartPlace place = requireNonNull(layout.part(to));
+        locate(layout.shards(), place, to);
+        // A catalog that was put back does not know what has come to the source since.
+        StoredPart left = order(from, Orders.LOOK, target(from)).part();
+        if (left == null || (left.origin() == place.origin() && left.moves() <= place.moves())) {
+            order(from, Orders.REMOVE, target(from));
+        }
         return deployment.at(Stage.RUNNING);
     }
 

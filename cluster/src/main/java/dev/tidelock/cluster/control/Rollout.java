@@ -105,6 +105,10 @@ final class Rollout {
     private Deployment perform(Deployment deployment) {
         Layout layout = deployment.layout();
         Layout other = deployment.other();
+        Layout coming = deployment.coming();
+        if (coming != null && writer.definition(coming.id()) == null) {
+            return salvage(deployment, coming);
+        }
         return switch (deployment.stage()) {
             case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
             case INSTALLING, REPLACING -> install(deployment);
@@ -144,6 +148,30 @@ final class Rollout {
             }
             case RUNNING, STOPPED -> deployment;
         };
+    }
+
+    /** A catalog that was put back can know of a deploy, and lack its definition. Only the shards know how far it got. */
+    private Deployment salvage(Deployment deployment, Layout coming) {
+        Layout before = deployment.stage() == Stage.FREEZING ? deployment.layout() : deployment.other();
+        List<Boolean> started = order(coming, Orders.LOOK).stream()
+                .map(held -> held.part() != null)
+                .toList();
+        if (!started.contains(false)) {
+            return new Deployment(name, Stage.RETIRING, coming, before);
+        }
+        if (deployment.stage() == Stage.INSTALLING) {
+            return new Deployment(name, Stage.ABANDONING, coming, before);
+        }
+        if (started.contains(true) && deployment.stage() == Stage.FREEZING) {
+            return new Deployment(name, Stage.REPLACING, coming, before);
+        }
+        if (started.contains(true)) {
+            throw Waiting.unavailable(
+                    "its definition was lost with the catalog when only some of its parts had changed;"
+                            + " put back a later catalog, or use `undeploy --force`");
+        }
+        order(coming, Orders.REMOVE);
+        return new Deployment(name, Stage.THAWING, Objects.requireNonNull(before), null);
     }
 
     private Deployment moveOrStay(Deployment deployment) {

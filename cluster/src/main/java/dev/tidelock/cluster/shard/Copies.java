@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
@@ -35,7 +36,12 @@ public final class Copies {
     private final Map<Integer, Copy> running = new ConcurrentHashMap<>();
     private final Map<Integer, Failure> failed = new ConcurrentSkipListMap<>();
     private final Set<Integer> stored = ConcurrentHashMap.newKeySet();
+
+    /** Those of {@link #stored} that only a catalog from before them denies this server. */
+    private final Set<Integer> setAside = ConcurrentHashMap.newKeySet();
+
     private final Fitness fitness;
+    private final Tenures tenures;
 
     public Copies(
             Transport transport,
@@ -48,6 +54,7 @@ public final class Copies {
         this.self = transport.serverId();
         this.replication = replication;
         fitness = new Fitness(folder);
+        tenures = new Tenures(self, folder);
         this.context = new Copy.Context(
                 transport.loop(), view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
@@ -78,6 +85,11 @@ public final class Copies {
     /** The shards that have files here, running or not. */
     public Set<Integer> stored() {
         return Set.copyOf(stored);
+    }
+
+    /** Those of {@link #stored} that are not set aside. */
+    public Set<Integer> held() {
+        return Sets.difference(stored, setAside).immutableCopy();
     }
 
     public Set<Integer> led() {
@@ -117,6 +129,7 @@ public final class Copies {
                 .filter(shard -> shard.holders().contains(self) && (recent || !shard.isOnlyOn(self)))
                 // A member that has lost its disk must also hear from those that may have joined since.
                 .forEach(shard -> start(shard.id(), shard.copies().contains(self) ? shard.holders() : shard.copies()));
+        tenures.review(catalog, confirmed, stored);
     }
 
     void start(int shard, Collection<String> members) {
@@ -129,6 +142,7 @@ public final class Copies {
             running.put(shard, copy);
             failed.remove(shard);
             stored.add(shard);
+            setAside.remove(shard);
             copy.start(replication, members, () -> Losses.mayHaveHeldData(shard, context.view(), stored));
         } catch (RuntimeException e) {
             LOG.error("Could not start the copy of {}", Shard.label(shard), e);
@@ -145,11 +159,18 @@ public final class Copies {
                 .map(Shard::id)
                 .toList();
         for (int shard : moved) {
-            LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
-            running.remove(shard);
+            Copy copy = running.remove(shard);
             failed.remove(shard);
-            replication.destroyGroup(Copy.groupId(shard));
-            stored.remove(shard);
+            if (tenures.isKnownTo(catalog, shard)) {
+                LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
+                replication.destroyGroup(Copy.groupId(shard));
+                stored.remove(shard);
+            } else if (setAside.add(shard)) {
+                LOG.warn("Keeping the copy of {} for a later catalog, since this one is older", Shard.label(shard));
+                if (copy != null) {
+                    copy.group().close();
+                }
+            }
         }
     }
 

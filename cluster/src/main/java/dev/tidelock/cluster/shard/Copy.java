@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Group;
@@ -168,6 +169,10 @@ public final class Copy implements LocalCopy {
         if (current != null && machine instanceof ShardMachine data) {
             Strays.review(current, data.holdings(), catalog);
         }
+    }
+
+    List<StoredPart> parts() {
+        return machine instanceof ShardMachine data ? data.holdings().parts() : List.of();
     }
 
     long appliedBytes() {

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.Part;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,12 @@ public final class Orders {
     /** The hindrance is null once the part runs. */
     public record Installed(@Nullable String hindrance) {}
 
+    /** The part of a deployment that runs on a shard or is frozen there, if one does. */
+    public record Held(@Nullable StoredPart part) {}
+
+    /** Asks, and keeps out all earlier orders, so that the answer stays true. */
+    public static final Method<Target, Held> LOOK = new Method<>("look", Target.class, Held.class);
+
     public static final Method<Install, Installed> INSTALL = new Method<>("install", Install.class, Installed.class);
 
     public static final Method<Target, Drain> FREEZE = new Method<>("freeze", Target.class, Drain.class);
@@ -76,6 +83,7 @@ public final class Orders {
     public void serve(Calls calls) {
         new Exports(copies).serve(calls);
         calls.serve(INSTALL, this::install);
+        calls.serve(LOOK, this::look);
         calls.serve(
                 FREEZE,
                 target -> obey(target, (admin, done) -> {
@@ -112,6 +120,18 @@ public final class Orders {
         calls.serve(
                 REMOVE,
                 target -> obey(target, (admin, done) -> admin.remove(target.deployment(), () -> done.complete(true))));
+    }
+
+    private Held look(Target target) {
+        this.<Boolean>obey(target, (admin, done) -> admin.count(target.deployment(), _ -> done.complete(true)));
+        Copy copy = copies.get(target.shard());
+        if (copy == null) {
+            throw Waiting.unavailable("the copy of shard " + target.shard() + " has stopped");
+        }
+        return new Held(copy.parts().stream()
+                .filter(part -> part.deployment() == target.deployment() && part.state() != StoredPart.State.IDLE)
+                .findAny()
+                .orElse(null));
     }
 
     /** A hindrance is an answer, or the caller would repeat the order for as long as it would wait for a large part. */

@@ -186,7 +186,7 @@ public final class Steward implements AutoCloseable {
         if (!housed) {
             return new Health(false, "waiting for the expected servers to join");
         }
-        for (int shard : copies.stored()) {
+        for (int shard : copies.held()) {
             Copy copy = copies.get(shard);
             if (shard != Shard.CATALOG
                     && catalog.shards().get(shard) != null

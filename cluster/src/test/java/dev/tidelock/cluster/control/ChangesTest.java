@@ -38,7 +38,7 @@ class ChangesTest {
         answer("second", "s0", this::act);
         failOver();
 
-        assertThat(answer("first", "s0", this::act)).isEqualTo("OVERTAKEN");
+        assertThat(answer("first", "s0", this::act)).isEqualTo("UNCERTAIN");
     }
 
     @Test
@@ -55,11 +55,11 @@ class ChangesTest {
     void anUnknownCallThatIsOlderThanTheLastDoesNothing() {
         answer("repeat", "s0", this::act);
 
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("OVERTAKEN");
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNCERTAIN");
         assertThat(answer("held elsewhere", Duration.ofHours(1), "s1", this::act))
                 .isEqualTo("acted");
         failOver();
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("OVERTAKEN");
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNCERTAIN");
     }
 
     @Test
@@ -68,7 +68,7 @@ class ChangesTest {
         answer("repeat", "s0", this::act);
         failOver();
 
-        assertThat(answer("held", since(heldNanos), "s0", this::act)).isEqualTo("OVERTAKEN");
+        assertThat(answer("held", since(heldNanos), "s0", this::act)).isEqualTo("UNCERTAIN");
     }
 
     @Test
@@ -87,7 +87,7 @@ class ChangesTest {
         }
         failOver();
 
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("OVERTAKEN");
+        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNCERTAIN");
     }
 
     @Test
@@ -116,7 +116,7 @@ class ChangesTest {
         });
         failOver();
 
-        assertThat(answer("active", "s0", this::refuse)).isEqualTo("UNAVAILABLE");
+        assertThat(answer("active", "s0", this::refuse)).isEqualTo("UNCERTAIN");
         assertThat(answer("idle", "s1", this::refuse)).isEqualTo("REFUSED");
     }
 

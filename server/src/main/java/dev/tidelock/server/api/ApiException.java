@@ -45,7 +45,7 @@ public final class ApiException extends RuntimeException {
             case BAD_REQUEST -> Failure.BAD_REQUEST;
             case NOT_FOUND -> Failure.NOT_FOUND;
             case REFUSED -> Failure.REFUSED;
-            case UNAVAILABLE, OVERTAKEN -> Failure.UNAVAILABLE;
+            case UNAVAILABLE, UNCERTAIN -> Failure.UNAVAILABLE;
         };
     }
 }

@@ -1,0 +1,74 @@
+"""Backups of servers that were started by hand, taken as a snapshot of the file system would take them."""
+
+import gzip
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from cluster import now, require, until
+from servers_by_hand import ByHand
+
+SEEDS = [0, 1, 2]
+CATALOG = "groups/shard-0"
+VIEW = "catalog.json.gz"
+
+
+def copy(source: Path, target: Path) -> None:
+    subprocess.run(["rm", "-rf", target], check=True)
+    if source.exists():
+        target.parent.mkdir(parents=True, exist_ok=True)
+        subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+
+class BackedUp(ByHand):
+    def launch_all(self, servers: Iterable[int], *more: object) -> None:
+        for server in servers:
+            self.launch(server, SEEDS, *more)
+
+    def signal_all(self, number: int) -> None:
+        for server in self.running():
+            self._signal(server, number)
+
+    def running(self) -> list[int]:
+        return [server for server in range(self.size) if self.alive(server)]
+
+    def stop_all(self, number: int = signal.SIGTERM) -> None:
+        self.signal_all(number)
+        require(until(lambda: all(map(self._gone, range(self.size))), 60, 0.05), "the servers did not stop")
+
+    def back_up(self, name: str) -> None:
+        """Copies every folder as of one instant. The servers stand still meanwhile."""
+        self.signal_all(signal.SIGSTOP)
+        time.sleep(0.03)
+        for server in self.servers:
+            copy(server.data, self.root / name / server.id)
+        self.signal_all(signal.SIGCONT)
+
+    def put_back(self, name: str, server: int, part: str = "") -> None:
+        copy(self.root / name / self.servers[server].id / part, self.servers[server].data / part)
+
+    def lose(self, part: str) -> None:
+        for server in self.servers:
+            shutil.rmtree(server.data / part, ignore_errors=True)
+
+    def logged(self, server: int, text: str) -> int:
+        """How often that server's copy of the catalog's log has the text. It only tells when to take a backup."""
+        count = 0
+        for path in (self.servers[server].data / CATALOG).rglob("*"):
+            with suppress(OSError), open(path, "rb") as log:
+                count += log.read(1 << 18).count(text.encode())
+        return count
+
+    def viewed(self, server: int) -> str:
+        return gzip.decompress((self.servers[server].data / VIEW).read_bytes()).decode()
+
+    def await_logged(self, server: int, text: str, seen: int, seconds: float = 20) -> bool:
+        end = now() + seconds
+        while self.logged(server, text) <= seen:
+            if now() > end:
+                return False
+        return True

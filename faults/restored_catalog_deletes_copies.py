@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""A catalog from before a replacement of servers, put back with the views, deletes no copy of an intact shard.
+
+A cluster of three grows to six, and a queue is moved to the new s4. The operator then puts back the catalog from before,
+with every `catalog.json.gz`. docs/operations.md#backups says that the shards keep what it has forgotten "until a later
+catalog is put back". So a later one is put back, and the 10 items must be there. `--way drain` has six servers from
+the start, and drains those of the queue's shard after the backup. `--control` takes the backup after all that.
+"""
+
+import time
+
+from backups import CATALOG, SEEDS, VIEW, BackedUp
+from cluster import QUEUE, Verdict, options, require, run, say, until
+
+OPTIONS = options(way=("grow", "drain"), control=False)
+ITEMS = list(range(1, 11))
+ALL = range(6)
+
+
+def case() -> Verdict:
+    with BackedUp(heap="256m") as cluster:
+
+        def launch(servers: range) -> None:
+            for server in servers:
+                cluster.launch(server, SEEDS, "--machine", f"m{server}", "--expect", len(servers))
+
+        def holders() -> list[str]:
+            return [server.id for server in cluster.servers if (server.data / f"groups/shard-{shard}").exists()]
+
+        def restore(name: str) -> None:
+            for server in ALL:
+                cluster.put_back(name, server, CATALOG)
+                cluster.put_back(name, server, VIEW)
+            launch(ALL)
+            say(f"with the {name} catalog, healthy:", cluster.becomes_healthy(6, 18), cluster.waits())
+            say(f"shard {shard} has files on", holders())
+
+        first = range(3 if OPTIONS.way == "grow" else 6)
+        launch(first)
+        require(cluster.becomes_healthy(len(first)), cluster.waits())
+        cluster.deploy("q", QUEUE)
+        if OPTIONS.way == "drain":
+            cluster.call("move", {"connector": "q", "to": "s4"}).check()
+        time.sleep(1)
+        cluster.back_up("earlier")
+        if OPTIONS.way == "grow":
+            for server in 5, 4, 3:
+                launch(range(server, server + 1))
+                require(until(lambda: len(cluster.status()["servers"]) == 9 - server, 30), "it did not join")
+            require(cluster.becomes_healthy(6), cluster.waits())
+            cluster.call("move", {"connector": "q", "to": "s4"}).check()
+        else:
+            for name in cluster.fragment("q")["copies"]:
+                cluster.call("drain", {"server": name}).check()
+        require(cluster.becomes_healthy(6), cluster.waits())
+        shard = cluster.fragment("q")["shard"]
+        for item in ITEMS:
+            cluster.put("q/in", "w", item, item).check()
+        cluster.stop_all()
+        say(f"shard {shard} has files on", holders())
+        cluster.back_up("later")
+
+        restore("later" if OPTIONS.control else "earlier")
+        cluster.stop_all()
+        for server in cluster.servers:
+            for line in server.log.read_text().splitlines()[-40:]:
+                if f"Deleting the copy of shard-{shard}" in line or f"Deleting the copy of shard {shard}" in line:
+                    say(server.id, line)
+        restore("later")
+        got = cluster.drain("q/out", patience=5)[0]
+        return got == ITEMS, f"{len(got)} of {len(ITEMS)} items are left on a shard that was never touched"
+
+
+run(case)
