@@ -2,6 +2,7 @@ package dev.tidelock.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
@@ -93,6 +94,8 @@ class RestoreTest {
                 cluster.deploy(name, QUEUE, TestCluster.at("*", "a"));
                 put(cluster, name, 1);
             }
+            cluster.deploy("orders", QUEUE, TestCluster.at("*", "a"));
+            assertThat(cluster.admin().describe(new Describe("orders"))).isNotNull();
             assertThat(take(cluster, "orders", 1)).isEqualTo("1");
         }
     }
@@ -175,7 +178,8 @@ class RestoreTest {
     @Test
     void aMoveThatIsSettledAgainSparesThePartThatHasComeBack() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
-            cluster.deploy("queue", QUEUE, TestCluster.at("*", "a"));
+            cluster.deploy("queue", QUEUE);
+            send(cluster, "move", "a1");
             put(cluster, "queue", 1);
             var move = new Deployment.Move(cluster.shardLedBy("a1"), cluster.shardLedBy("b1"));
             cluster.stop("a1");
@@ -184,10 +188,6 @@ class RestoreTest {
             TestCluster.await(() -> cluster.shardOf("queue", "in"), shard -> "a1".equals(shard.leader()));
             send(cluster, "move", "b1");
             send(cluster, "move", "a1");
-            System.err.println("DBG " + move + away.parts());
-            cluster.stop("a1");
-            System.err.println("DBG " + viewedRow(cluster, "a1"));
-            cluster.start("a1");
 
             restartWith(cluster, new Deployment("queue", Deployment.Stage.SETTLING, away, null, move));
             restartWith(

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.Group;
@@ -44,6 +45,13 @@ final class CatalogWriter {
     @Nullable
     Definition definition(long layout) {
         return machine.definition(layout);
+    }
+
+    /** That of the layout which {@code next} replaces. If it is lost, one with the same digest stands in. */
+    @Nullable
+    Definition definitionBefore(Layout before, Layout next, Definition after) {
+        Definition own = definition(before.id());
+        return own == null && before.digest().equals(next.digest()) ? after : own;
     }
 
     /** Returns once the edit, and all that it saw, has committed. If {@code decide} throws, or what it begins has no room, nothing changes. */

@@ -75,7 +75,7 @@ final class Deployer {
             List<String> difference = new ArrayList<>();
             if (running != null) {
                 Placed unsaved = place(new Edit(writer.committed()), recipe);
-                difference.addAll(difference(request, running.layout(), unsaved.definition()));
+                difference.addAll(difference(request, running.layout(), unsaved));
                 if (!request.confirm()) {
                     return reply(request, unsaved.layout(), true, false, difference);
                 }
@@ -187,8 +187,9 @@ final class Deployer {
     }
 
     /** If a shard does not answer, the difference can still be shown, but the change is not begun. */
-    private List<String> difference(Deploy request, Layout running, Definition after) {
-        Definition before = writer.definition(running.id());
+    private List<String> difference(Deploy request, Layout running, Placed next) {
+        Definition after = next.definition();
+        Definition before = writer.definitionBefore(running, next.layout(), after);
         List<String> lines = new ArrayList<>(
                 before == null
                         ? List.of("the running connector's definition was lost when the catalog was recovered")

@@ -218,7 +218,8 @@ final class Rollout {
         Layout next = deployment.other();
         if (next != null) {
             Definition after = definition(next);
-            Inheritance inheritance = new Inheritance(stocks, layout, writer.definition(layout.id()), after);
+            Inheritance inheritance =
+                    new Inheritance(stocks, layout, writer.definitionBefore(layout, next, after), after);
             requireSafe(inheritance);
             requireRoom(inheritance, layout);
             rehearse(after);
@@ -303,7 +304,8 @@ final class Rollout {
                         .toList();
         Definition after = definition(layout);
         Inheritance inheritance = replacing
-                ? new Inheritance(stocks, source, writer.definition(source.id()), after, Approval.of(layout))
+                ? new Inheritance(
+                        stocks, source, writer.definitionBefore(source, layout, after), after, Approval.of(layout))
                 : new Inheritance(stocks, source, null, after);
         try {
             requireSafe(inheritance);
