@@ -86,7 +86,7 @@ final class RunningMember implements Member {
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
         Controller controller = new Controller(config, view, calls, leaderCalls);
         Tally tally = new Tally();
-        copies = new Copies(transport, replication, folder, view, leaders, tally, controller);
+        copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::catchUp);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
@@ -109,6 +109,10 @@ final class RunningMember implements Member {
         steward.start();
         pieces.register(steward::close);
         follower.start(steward::found, steward::join);
+    }
+
+    private void catchUp(List<String> servers, BooleanSupplier wanted, Runnable then) {
+        follower.catchUp(servers, wanted, then);
     }
 
     @Override

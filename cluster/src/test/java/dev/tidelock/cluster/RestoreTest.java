@@ -198,6 +198,60 @@ class RestoreTest {
         }
     }
 
+    @Test
+    void aServerThatIsPutBackWholeLearnsWhatHasLeftBeforeItServes() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("queue", QUEUE);
+            send(cluster, "move", "a1");
+            int left = cluster.shardOf("queue", "in").id();
+            String shard = "groups/shard-" + left;
+            backUp(cluster, "a1", shard, VIEW);
+            TestCluster.await(() -> cluster.shardOf("queue", "in"), found -> "a1".equals(found.leader()));
+            send(cluster, "move", "b1");
+            lose(cluster, shard, SERVERS);
+            for (String server : SERVERS) {
+                Disk.LOCAL.delete(cluster.folder(server).resolve(CATALOG));
+            }
+            putBack(cluster, "a1", shard, VIEW);
+
+            cluster.start("b1", "c1", "a1");
+            Member restored = cluster.member("a1");
+            TestCluster.await(
+                    () -> cluster.members().stream().anyMatch(member -> member.leadership(left) != null), led -> led);
+
+            assertThat(
+                            restored.leadership(left) == null
+                                    ? null
+                                    : restored.directory().port("queue", "in"))
+                    .matches(route -> route == null || route.shard() != left);
+        }
+    }
+
+    @Test
+    void aChangeThatARestoredShardCannotMakeIsCalledOff() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
+            cluster.deploy("queue", QUEUE);
+            put(cluster, "queue", 1);
+            put(cluster, "queue", 2);
+            String shard = "groups/shard-" + cluster.shardOf("queue", "in").id();
+            cluster.stop("a1");
+            Layout before = viewedRow(cluster, "a1").layout();
+            TestCluster.copy(cluster.folder("a1").resolve(shard), backupOf("a1", shard));
+            cluster.start("a1");
+            cluster.awaitWhole();
+            assertThat(take(cluster, "queue", 1) + take(cluster, "queue", 2)).isEqualTo("12");
+            cluster.deploy("queue", QUEUE.replace("8", "1"));
+
+            cluster.stop("a1");
+            Layout after = viewedRow(cluster, "a1").layout();
+            rewindView(cluster, "a1", new Deployment("queue", Deployment.Stage.REPLACING, after, before));
+            putBack(cluster, "a1", shard);
+            cluster.start("a1");
+
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
     private static void restartWith(TestCluster cluster, Deployment row) throws IOException {
         List.of(SERVERS).forEach(cluster::stop);
         for (String server : SERVERS) {

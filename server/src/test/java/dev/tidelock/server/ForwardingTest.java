@@ -171,6 +171,17 @@ class ForwardingTest {
     }
 
     @Test
+    void aGenerationThatALeaderNamesServesTheNextRequest() throws Exception {
+        var _ = putAtLeader();
+        leader.shard.answer(caller -> caller.askAgain(70));
+        expectPut(leader);
+
+        var _ = putAtLeader();
+
+        assertThat(leader.shard.lastOpening.generation()).isEqualTo(70);
+    }
+
+    @Test
     void aRequestThatMayHaveBeenAcceptedStaysInItsGeneration() throws Exception {
         CompletableFuture<Answer> answer = putAtLeader();
         while (leader.shard.lastOpening.generation() != 70) {

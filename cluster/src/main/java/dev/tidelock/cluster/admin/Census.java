@@ -43,7 +43,7 @@ final class Census {
     private final Fills fills = new Fills();
     private final List<Enrolment> members;
 
-    private Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
+    Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
         this.catalog = catalog;
         this.surveys = surveys;
         members = catalog.members();

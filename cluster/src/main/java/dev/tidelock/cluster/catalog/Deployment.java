@@ -85,6 +85,11 @@ public record Deployment(
         };
     }
 
+    /** The layout that {@link #coming} replaces, if any. */
+    public @Nullable Layout going() {
+        return stage == Stage.FREEZING ? layout : other;
+    }
+
     /** The same move at another stage. */
     public Deployment moving(Stage next, Layout now) {
         return new Deployment(name, next, now, null, move);

@@ -102,10 +102,11 @@ final class Deployer {
             // An install that cannot end would otherwise hold the name for ever.
             writer.update(edit -> {
                 Deployment stuck = edit.base().deployments().get(name);
+                Layout coming = stuck == null ? null : stuck.coming();
                 if (stuck != null
-                        && (stuck.stage() == Stage.INSTALLING
-                                || (stuck.stage() == Stage.REPLACING && isLost(stuck.layout())))) {
-                    edit.put(new Deployment(name, Stage.ABANDONING, stuck.layout(), stuck.other()));
+                        && coming != null
+                        && (stuck.stage() == Stage.INSTALLING || rollouts.isStranded(name))) {
+                    edit.put(new Deployment(name, Stage.ABANDONING, coming, stuck.going()));
                 }
             });
         }

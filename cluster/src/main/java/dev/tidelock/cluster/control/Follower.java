@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,9 @@ public final class Follower {
     /** Whether this server started with an empty folder, and has not been let in since. */
     private volatile boolean newcomer;
 
+    private volatile boolean admittedOnce;
+    private final long storedVersion;
+
     public Follower(
             MemberConfig config, Transport transport, Calls calls, CatalogView view, Leaders leaders, Copies copies) {
         this.config = config;
@@ -70,6 +74,7 @@ public final class Follower {
         this.view = view;
         this.leaders = leaders;
         this.copies = copies;
+        storedVersion = view.get().version();
         refreshes = new SharedLook(calls, REFRESH_PATIENCE, this::fetchLatest);
         confirmations = new SharedLook(calls, FETCH_TIMEOUT.multipliedBy(2), this::fetchConfirmed);
         founding = new Founding(config, transport, calls, view, leaders, this::heartbeat);
@@ -105,6 +110,7 @@ public final class Follower {
             try {
                 beat();
                 newcomer = false;
+                admittedOnce = true;
                 pause = MIN_RETRY;
             } catch (ClusterException e) {
                 if (e.kind() == ClusterException.Kind.REFUSED) {
@@ -156,6 +162,7 @@ public final class Follower {
         return new Roster.Beat(
                 config.self(),
                 view.get().version(),
+                admittedOnce ? view.get().version() : storedVersion,
                 newcomer,
                 view.confirmed(),
                 copies.fit(),
@@ -201,6 +208,24 @@ public final class Follower {
                     return true;
                 })
                 .keySet();
+    }
+
+    /** See {@link dev.tidelock.cluster.shard.Copy.CatchUp}. */
+    public void catchUp(List<String> servers, BooleanSupplier wanted, Runnable then) {
+        List<String> others = servers.stream()
+                .filter(server -> !server.equals(config.self().id()))
+                .toList();
+        var _ = calls.background(() -> {
+            Duration timeout = REFRESH_TIMEOUT;
+            while (!others.isEmpty()
+                    && wanted.getAsBoolean()
+                    && !view.confirmed()
+                    && fetchFrom(others, timeout).isEmpty()) {
+                timeout = FETCH_TIMEOUT;
+                Waiting.sleep(MIN_RETRY);
+            }
+            then.run();
+        });
     }
 
     /** See {@link dev.tidelock.cluster.Directory#refresh}. */

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,19 +54,23 @@ final class Reconciliation {
 
     /** Comes before the answer to a heartbeat, whose sender may have been away when the term began. */
     void hear(Roster.Beat beat) {
-        writer.lastSharedWith(beat.version()).ifPresent(shared -> {
-            String server = beat.server().id();
-            Collection<ByteString> answers =
-                    calls.answers(List.of(server), _ -> ask(server, shared)).values();
-            // One at a new address cannot be reached until it has been let in.
-            if (answers.isEmpty() && beat.server().equals(writer.committed().server(server))) {
-                throw Waiting.unavailable("server " + server + " has a later catalog, and has yet to send it");
-            }
-            List<Catalog> rows = unpacked(answers).toList();
-            if (rows.stream().anyMatch(writer::lacks)) {
-                writer.resume(rows);
-            }
-        });
+        LongStream.of(beat.unreported(), beat.version())
+                .flatMap(viewed -> writer.lastSharedWith(viewed).stream())
+                .min()
+                .ifPresent(shared -> {
+                    String server = beat.server().id();
+                    Collection<ByteString> answers = calls.answers(List.of(server), _ -> ask(server, shared))
+                            .values();
+                    // One at a new address cannot be reached until it has been let in.
+                    if (answers.isEmpty()
+                            && beat.server().equals(writer.committed().server(server))) {
+                        throw Waiting.unavailable("server " + server + " has a later catalog, and has yet to send it");
+                    }
+                    List<Catalog> rows = unpacked(answers).toList();
+                    if (rows.stream().anyMatch(writer::lacks)) {
+                        writer.resume(rows);
+                    }
+                });
     }
 
     private ByteString ask(String server, long version) {

@@ -52,6 +52,7 @@ final class Rollout {
     private long stamp;
     private long dropped;
     private @Nullable ClusterException refusal;
+    private volatile boolean stranded;
     private volatile String hindrance = "its shards have not answered yet";
 
     Rollout(String name, CatalogWriter writer, Calls calls, LeaderCalls leaders, Room room) {
@@ -65,6 +66,11 @@ final class Rollout {
     /** Why it is taking long. */
     String hindrance() {
         return hindrance;
+    }
+
+    /** Whether it is a change that can be neither finished nor called off. */
+    boolean isStranded() {
+        return stranded;
     }
 
     /** Returns how many items were dropped, or throws why the connector was left as it was. */
@@ -107,7 +113,10 @@ final class Rollout {
         Layout other = deployment.other();
         Layout coming = deployment.coming();
         if (coming != null && writer.definition(coming.id()) == null) {
-            return salvage(deployment, coming);
+            return salvage(
+                    deployment,
+                    coming,
+                    new ClusterException(ClusterException.Kind.REFUSED, "its definition was lost with the catalog"));
         }
         return switch (deployment.stage()) {
             case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
@@ -150,9 +159,12 @@ final class Rollout {
         };
     }
 
-    /** A catalog that was put back can know of a deploy, and lack its definition. Only the shards know how far it got. */
-    private Deployment salvage(Deployment deployment, Layout coming) {
-        Layout before = deployment.stage() == Stage.FREEZING ? deployment.layout() : deployment.other();
+    /**
+     * Ends a deploy that a backup has made impossible to finish, since the catalog lacks its definition or a shard holds
+     * other items than it did. Only the shards know how far it got.
+     */
+    private Deployment salvage(Deployment deployment, Layout coming, ClusterException cause) {
+        Layout before = deployment.going();
         List<Boolean> started = order(coming, Orders.LOOK).stream()
                 .map(held -> held.part() != null)
                 .toList();
@@ -160,17 +172,16 @@ final class Rollout {
             return new Deployment(name, Stage.RETIRING, coming, before);
         }
         if (deployment.stage() == Stage.INSTALLING) {
+            refusal = cause;
             return new Deployment(name, Stage.ABANDONING, coming, before);
         }
-        if (started.contains(true) && deployment.stage() == Stage.FREEZING) {
-            return new Deployment(name, Stage.REPLACING, coming, before);
-        }
         if (started.contains(true)) {
-            throw Waiting.unavailable(
-                    "its definition was lost with the catalog when only some of its parts had changed;"
-                            + " put back a later catalog, or use `undeploy --force`");
+            stranded = true;
+            throw Waiting.unavailable("only some of its parts have changed, and " + cause.getMessage()
+                    + ". Put back a later backup, or use `undeploy --force`");
         }
         order(coming, Orders.REMOVE);
+        refusal = cause;
         return new Deployment(name, Stage.THAWING, Objects.requireNonNull(before), null);
     }
 
@@ -315,9 +326,11 @@ final class Rollout {
                 rehearse(after);
             }
         } catch (ClusterException e) {
-            // Some parts of a replacement may be delivering already, so it can only wait.
-            if (replacing || e.kind() != ClusterException.Kind.REFUSED) {
+            if (e.kind() != ClusterException.Kind.REFUSED) {
                 throw e;
+            }
+            if (replacing) {
+                return salvage(deployment, layout, e);
             }
             refusal = e;
             return new Deployment(name, Stage.ABANDONING, layout, before);

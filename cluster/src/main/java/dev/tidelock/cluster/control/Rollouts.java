@@ -52,6 +52,13 @@ final class Rollouts {
         }
     }
 
+    boolean isStranded(String name) {
+        Running running = latest.get(name);
+        return running != null
+                && !running.result().isDone()
+                && running.rollout().isStranded();
+    }
+
     /** Waits until the connector is settled. Returns how many items that dropped, or throws why it was refused. */
     long finish(String name) {
         resume(name);

@@ -27,6 +27,8 @@ final class Roster implements Attendance {
     /**
      * A heartbeat. The reply is what the sender lacks of the catalog, and is held back for a while if that is nothing.
      *
+     * @param unreported until the sender has been let in, the version with which it started, which a catalog that was put
+     *     back may lack although the sender has heard of a higher one since. Then the same as {@code version}.
      * @param newcomer the sender started with an empty folder, and has not been let in since
      * @param admitted the sender has had a reply since it started
      * @param fit its disk can keep copies
@@ -37,6 +39,7 @@ final class Roster implements Attendance {
     record Beat(
             Server server,
             long version,
+            long unreported,
             boolean newcomer,
             boolean admitted,
             boolean fit,

@@ -50,13 +50,20 @@ public final class Copies {
             CatalogView view,
             Leaders leaders,
             Tally tally,
-            Copy.CatalogDuty duty) {
+            Copy.CatalogDuty duty,
+            Copy.CatchUp catchUp) {
         this.self = transport.serverId();
         this.replication = replication;
         fitness = new Fitness(folder);
         tenures = new Tenures(self, folder);
         this.context = new Copy.Context(
-                transport.loop(), view, leaders, new Frames(transport, leaders, running::get, tally), tally, duty);
+                transport.loop(),
+                view,
+                leaders,
+                new Frames(transport, leaders, running::get, tally),
+                tally,
+                duty,
+                catchUp);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 

@@ -38,7 +38,19 @@ public final class Copy implements LocalCopy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    record Context(Loop loop, CatalogView view, Leaders leaders, Frames frames, Tally tally, CatalogDuty duty) {}
+    /** Takes later views from some servers, until one has answered or it is no longer wanted. It does not block. */
+    public interface CatchUp {
+        void from(List<String> servers, BooleanSupplier wanted, Runnable then);
+    }
+
+    record Context(
+            Loop loop,
+            CatalogView view,
+            Leaders leaders,
+            Frames frames,
+            Tally tally,
+            CatalogDuty duty,
+            CatchUp catchUp) {}
 
     private final int shard;
     private final Context context;
@@ -250,6 +262,9 @@ public final class Copy implements LocalCopy {
     }
 
     private final class EngineTerms implements ShardMachine.Leading, EngineHost.Surroundings {
+        /** It leads, but does not serve yet. */
+        private volatile @Nullable EngineHost waiting;
+
         @Override
         public synchronized void began(
                 long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
@@ -257,15 +272,30 @@ public final class Copy implements LocalCopy {
             engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
-            host = next;
-            reviewStrays();
-            elected(term);
-            next.start();
+            waiting = next;
+            if (context.view().confirmed()) {
+                serve(next);
+            } else {
+                // The view may be from the same backup as this copy, and so not show that a part has left.
+                context.catchUp()
+                        .from(context.view().get().copies(shard), () -> next.equals(waiting), () -> serve(next));
+            }
+        }
+
+        private synchronized void serve(EngineHost next) {
+            if (next.equals(waiting)) {
+                waiting = null;
+                host = next;
+                reviewStrays();
+                elected(next.term());
+                next.start();
+            }
         }
 
         @Override
         public synchronized void ended() {
-            EngineHost last = host;
+            EngineHost last = waiting == null ? host : waiting;
+            waiting = null;
             host = null;
             deposed();
             if (last != null) {

@@ -206,6 +206,7 @@ final class Errand {
     }
 
     private void askAgain(Error offer) {
+        forwarder.generations().learn(commission.client(), offer.getGeneration());
         if (generationIsFixed) {
             failed(Failure.exception(offer));
             return;

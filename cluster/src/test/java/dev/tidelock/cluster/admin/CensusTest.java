@@ -1,0 +1,46 @@
+package dev.tidelock.cluster.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.shard.CopyReport;
+import dev.tidelock.cluster.shard.Queries;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class CensusTest {
+    private static final List<String> OLD = List.of("s0", "s1", "s2");
+    private static final List<String> NEW = List.of("s0", "s1", "s3");
+    private static final Shard SHARD = Shard.of(1, "a", false, "s0", NEW);
+
+    @Test
+    void aCopyFromAfterTheLeadersBackupIsTheOneToRecoverFrom() {
+        assertThat(census(OLD, 100).laterThanLeader(SHARD)).containsExactly("s3");
+    }
+
+    @Test
+    void anEmptyCopyIsNotLater() {
+        assertThat(census(OLD, 0).laterThanLeader(SHARD)).isEmpty();
+    }
+
+    @Test
+    void norIsOneThatARecoveryHasGivenUp() {
+        assertThat(census(List.of("s0", "s1"), 100).laterThanLeader(SHARD)).isEmpty();
+    }
+
+    private static Census census(List<String> leadersMembers, long thirdLogBytes) {
+        return new Census(
+                Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)),
+                Map.of(
+                        "s0", survey(true, leadersMembers, 100),
+                        "s1", survey(false, leadersMembers, 100),
+                        "s3", survey(false, NEW, thirdLogBytes)));
+    }
+
+    private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
+        var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, false, null);
+        return new Queries.Survey(List.of(copy), List.of());
+    }
+}

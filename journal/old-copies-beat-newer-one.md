@@ -1,0 +1,16 @@
+# Two old folders overwrote the one newer copy
+
+**Found by** an independent model tester of the operator's tools (`faults/old_copies_beat_newer_one.py --late`).
+
+**How it showed.** The three founders were put back from before the cluster grew, and started first. When the later servers came, the `recover` that `status` asked for overwrote their newer copies.
+
+**Cause.** The old folders are a whole cluster, and elect leaders. `recover` then went by terms, and theirs were higher.
+
+**Fix.** If the leader's log names a server that the catalog has since dropped, and another copy's log names the catalog's, `recover` goes on from that one alone, and `status` says so.
+
+In some runs there was no `recover` to do: the copies had been overwritten by a new move. A late server probably heard of the restored catalog's higher version before its first heartbeat, and so was never asked
+for its rows. A heartbeat now also has the version with which its server started.
+
+**Cost.** What the old folders acknowledged in between is lost. Two of the shard's three copies were old, so one history has to go.
+
+**Test.** `CensusTest.aCopyFromAfterTheLeadersBackupIsTheOneToRecoverFrom`, and the script.

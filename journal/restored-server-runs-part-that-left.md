@@ -1,0 +1,13 @@
+# A restored server ran a part that had left
+
+**Found by** an independent model tester of the operator's tools (`faults/restored_server_runs_part_that_left.py`).
+
+**How it showed.** A shard's copies were lost, and one server's whole folder was put back. For a moment it served a queue that had moved away: one item lost, one doubled.
+
+**Cause.** A new leader [sets such parts aside](restored-shard-revives-connector.md) by its view, which came from the same backup.
+
+**Fix.** A leader whose view the catalog has not confirmed first takes those of the shard's other copies. At least one is in reach, since it has just voted.
+
+**Cost.** A round trip at the first election after a restart of the cluster, or 0.3 s if a copy is silent.
+
+**Test.** `RestoreTest.aServerThatIsPutBackWholeLearnsWhatHasLeftBeforeItServes`. It is a race without the fix; the script is sure.
