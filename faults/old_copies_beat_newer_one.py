@@ -1,17 +1,17 @@
 #!/usr/bin/env python3
 """Where another copy of a shard is newer than a backup, that one wins (docs/operations.md#backups).
 
-Three servers are backed up. Three more join, and take over some copies. The first three then lose their disks, and their
-whole folders are put back, while the others run on. Each queue that has a copy on those must have its 10 items, if need
-be after the `recover` that `status` asks for. `--control` takes the backup after the three have joined. With `--late`,
-all lose power, and the later servers start last.
+Three servers are backed up. Three more join, and take over some copies. The first three then lose their disks, and
+their whole folders are put back, while the others run on. Each queue that has a copy on those must have its 10 items,
+if need be after the `recover` that `status` asks for. `--control` takes the backup after the three have joined. With
+`--late`, all lose power, and the later servers start last.
 """
 
 import signal
 import time
 
 from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from cluster import Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False, late=False)
 ITEMS = list(range(1, 11))
@@ -63,7 +63,7 @@ def case() -> Verdict:
             say("healthy:", cluster.becomes_healthy(6, 15), cluster.waits())
         got = {queue: cluster.drain(f"{queue}/out", patience=5)[0] for queue in queues}
         count = sum(map(len, got.values()))
-        return all(items == ITEMS for items in got.values()), f"{count} of {10 * len(got)} items on intact copies are left"
+        return all(items == ITEMS for items in got.values()), f"{count} of {10 * len(got)} items are left"
 
 
 run(case)

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """A catalog from before a replacement of servers, put back with the views, deletes no copy of an intact shard.
 
-A cluster of three grows to six, and a queue is moved to the new s4. The operator then puts back the catalog from before,
-with every `catalog.json.gz`. docs/operations.md#backups says that the shards keep what it has forgotten "until a later
-catalog is put back". So a later one is put back, and the 10 items must be there. `--way drain` has six servers from
-the start, and drains those of the queue's shard after the backup. `--control` takes the backup after all that.
+A cluster of three grows to six, and a queue is moved to the new s4. The operator then puts back the catalog from
+before, with every `catalog.json.gz`. docs/operations.md#backups says that the shards keep what it has forgotten
+"until a later catalog is put back". So a later one is put back, and the 10 items must be there. `--way drain` has six
+servers from the start, and drains those of the queue's shard after the backup. `--control` takes the backup after all
+that.
 """
 
 import time
@@ -12,7 +13,7 @@ import time
 from backups import CATALOG, SEEDS, VIEW, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
-OPTIONS = options(way=("grow", "drain"), control=False)
+OPTIONS = options(way=("drain", "grow"), control=False)
 ITEMS = list(range(1, 11))
 ALL = range(6)
 
@@ -62,10 +63,6 @@ def case() -> Verdict:
 
         restore("later" if OPTIONS.control else "earlier")
         cluster.stop_all()
-        for server in cluster.servers:
-            for line in server.log.read_text().splitlines()[-40:]:
-                if f"Deleting the copy of shard-{shard}" in line or f"Deleting the copy of shard {shard}" in line:
-                    say(server.id, line)
         restore("later")
         got = cluster.drain("q/out", patience=5)[0]
         return got == ITEMS, f"{len(got)} of {len(ITEMS)} items are left on a shard that was never touched"

@@ -1,5 +1,6 @@
 package dev.tidelock.server;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Problem;
@@ -168,6 +169,17 @@ class ForwardingTest {
         CompletableFuture<Answer> answer = putAtLeader();
         leader.shard.answer(caller -> caller.failed(Problem.SUPERSEDED, "the client resumed elsewhere"));
         assertThat(answer.join().status()).isEqualTo(503);
+    }
+
+    @Test
+    void aCloseBehindALongPipelineWithdrawsItsFirstRequest() throws Exception {
+        try (var socket = http.write(Http.rawPost("put", PUT).repeat(40))) {
+            expectPut(leader);
+            assertThat(new String(socket.getInputStream().readNBytes(12), US_ASCII))
+                    .isEqualTo("HTTP/1.1 100");
+        }
+        assertThat(leader.shard.next()).isEqualTo("detach");
+        expectWithdrawal(leader);
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.tidelock.server.api.Connections;
 import dev.tidelock.server.metrics.Metrics;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -28,6 +29,7 @@ import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int PIPELINED_REQUESTS = 32;
+    private static final long PROBE_MILLIS = 1000;
     private static final int PIECE_BYTES = 64 << 10;
     private static final String PAGE_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
             + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
@@ -51,6 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Arrival arriving;
     private @Nullable CompletableFuture<? extends Reply> answering;
     private @Nullable TraceFeed feed;
+    private boolean probing;
 
     HttpConnection(Connections connections, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
         this.connections = connections;
@@ -82,6 +86,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void answerNext(ChannelHandlerContext context) {
         // Reading goes on while a request waits, since that is how a closed connection is noticed.
         context.channel().config().setAutoRead(arrivals.size() < PIPELINED_REQUESTS);
+        probeWhileNotReading(context);
         Arrival next = arrivals.peek();
         if (answering != null
                 || next == null
@@ -97,6 +102,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     }
                 },
                 context.executor());
+    }
+
+    /** A close can lie behind requests that are not read. An interim response has the client's system report it. */
+    private void probeWhileNotReading(ChannelHandlerContext context) {
+        if (probing || arrivals.size() < PIPELINED_REQUESTS) {
+            return;
+        }
+        probing = true;
+        Arrival first = arrivals.element();
+        Runnable probe = () -> {
+            probing = false;
+            boolean waits = first.equals(arrivals.peek()) && answering != null && !answering.isDone();
+            if (waits && context.channel().isWritable()) {
+                var interim = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
+                var _ = context.writeAndFlush(interim).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            }
+            probeWhileNotReading(context);
+        };
+        var _ = context.executor().schedule(probe, PROBE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void send(ChannelHandlerContext context, Reply reply) {
