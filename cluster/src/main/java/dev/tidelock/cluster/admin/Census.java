@@ -158,10 +158,12 @@ final class Census {
                 .isPresent();
         return !led || shard.moving() || shard.id() == Shard.CATALOG
                 ? List.of()
-                : shard.copies().stream()
-                        .filter(server -> copies.get(server) instanceof CopyReport copy
-                                && copy.logBytes() > 0
-                                && Set.copyOf(copy.members()).equals(Set.copyOf(shard.copies())))
+                : copies.entrySet().stream()
+                        .filter(copy -> shard.copies().contains(copy.getKey())
+                                && copy.getValue().logBytes() > 0
+                                && Set.copyOf(copy.getValue().members()).equals(Set.copyOf(shard.copies())))
+                        .map(Map.Entry::getKey)
+                        .sorted()
                         .toList();
     }
 
