@@ -59,6 +59,10 @@ public final class Expressions {
             .weigher((Source source, Expression _) -> heapBytes(source.expression()))
             .build();
 
+    /** One that has left the cache is not compiled a second time while a region uses it. */
+    private static final Cache<Source, Expression> IN_USE =
+            CacheBuilder.newBuilder().weakValues().build();
+
     private record Source(String expression, List<String> variables) {}
 
     private Expressions() {}
@@ -99,10 +103,15 @@ public final class Expressions {
     static Expression compile(String expression, List<String> variables) {
         Source source = new Source(expression, List.copyOf(variables));
         try {
-            return COMPILED.get(source, () -> LargeStack.call(Exception.class, () -> plan(source)));
+            return COMPILED.get(
+                    source, () -> IN_USE.get(source, () -> LargeStack.call(Exception.class, () -> plan(source))));
         } catch (ExecutionException | UncheckedExecutionException e) {
             throw new IllegalArgumentException(
-                    e.getCause() instanceof CelValidationException invalid
+                    Throwables.getCausalChain(e).stream()
+                                            .filter(CelValidationException.class::isInstance)
+                                            .findFirst()
+                                            .orElse(e)
+                                    instanceof CelValidationException invalid
                             ? invalid.getErrors().getFirst().getMessage()
                             : Throwables.getRootCause(e).getMessage(),
                     e);

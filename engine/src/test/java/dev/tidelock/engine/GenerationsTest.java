@@ -12,6 +12,8 @@ import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -165,6 +167,26 @@ class GenerationsTest {
             failOver();
         }
 
+        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
+    }
+
+    @Test
+    void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsLateRequestsOut() throws IOException {
+        engine.admin().limitStoredBytes(8 * 48 * 20);
+        long before = nowNanos;
+        open(new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        for (int other = 0; other < 1000; other++) {
+            new Client("other-" + other, new Opening(false, ANY_GENERATION)).session.forget();
+        }
+        run();
+        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        var snapshot = new ByteArrayOutputStream();
+        state.snapshot().writeTo(snapshot);
+        assertThat(snapshot.size()).isLessThan(2000);
+
+        failOver();
         assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
         assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
     }

@@ -6,6 +6,7 @@ import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.engine.Limits;
@@ -270,6 +271,35 @@ class PortStreamTest {
             for (int seq = 2; seq <= 4; seq++) {
                 assertThat(shard.next()).startsWith("put " + seq);
             }
+        }
+    }
+
+    @Test
+    void aCancelAndADoneGetPastPutsThatHaveNoRoomWhichAreRejectedOnceThereIs() throws Exception {
+        int puts = 70;
+        Puts.Builder largest = Puts.newBuilder().setOpaque(true).addValues(LARGEST.bytes());
+        try (RawStream stream = open("orders/in")) {
+            for (int seq = 1; seq <= puts; seq++) {
+                stream.send(Request.newBuilder().addPuts(largest.setFirstSeq(seq)));
+            }
+            stream.send(Request.newBuilder().setDone(1).setCancel(true));
+            int read = 0;
+            while (!shard.next().equals("done 1")) {
+                read++;
+            }
+            assertThat(shard.next()).isEqualTo("cancel");
+            assertThat(read).isLessThan(puts);
+
+            long lastRead = read;
+            shard.answer(caller -> caller.refused(lastRead, "timeout"));
+            assertThat(stream.next().getNotCompleted(0).hasRefused()).isTrue();
+            assertThat(stream.next().getNotCompletedList())
+                    .allMatch(answer -> answer.getRejected().getCode() == Error.Code.TOO_MANY)
+                    .extracting(NotCompleted::getSeq)
+                    .containsExactlyElementsOf(
+                            LongStream.rangeClosed(read + 1, puts).boxed().toList());
+            stream.send(RawStream.puts(read + 1, "1"));
+            assertThat(shard.next()).isEqualTo("put " + (read + 1) + " 1");
         }
     }
 

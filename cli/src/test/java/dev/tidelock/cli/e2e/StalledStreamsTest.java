@@ -18,11 +18,14 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +58,7 @@ class StalledStreamsTest {
             .build();
 
     private final List<ClientCall<Request, Response>> stalled = new ArrayList<>();
+    private final Set<ClientCall<Request, Response>> ended = ConcurrentHashMap.newKeySet();
 
     StalledStreamsTest() throws IOException, InterruptedException {}
 
@@ -87,11 +91,15 @@ class StalledStreamsTest {
         Request take = Request.newBuilder()
                 .addTakes(Takes.newBuilder().setFirstSeq(1).setCount(1))
                 .build();
-        assertThatTheServerShedsAndServes("latest/out", List.of(take));
+        double shedBefore = cluster.metric("s1", "streams_shed_total");
+        stallAll("latest/out", List.of(take));
+        await().atMost(Cli.PATIENCE)
+                .until(() -> cluster.metric("s1", "streams_shed_total"), shed -> shed >= shedBefore + STREAMS / 4.0);
+        assertThatTheServerServes();
     }
 
     @Test
-    void writersThatAreHeldBackAreEnded() throws IOException {
+    void writersThatAreHeldBackAreEndedOrReadToTheirEnd() {
         ByteString value = ByteString.copyFrom(new byte[100_000]);
         List<Request> puts = IntStream.rangeClosed(1, 24)
                 .mapToObj(seq -> Request.newBuilder()
@@ -101,7 +109,13 @@ class StalledStreamsTest {
                                 .addValues(value))
                         .build())
                 .toList();
-        assertThatTheServerShedsAndServes("channel/in", puts);
+        stallAll("channel/in", puts);
+        // The end of a stream is heard only after its heartbeats.
+        stalled.forEach(call -> call.request(Integer.MAX_VALUE));
+        await().atMost(Cli.PATIENCE)
+                .until(() -> stalled.stream().allMatch(call -> call.isReady() || ended.contains(call)));
+        await().atMost(Cli.PATIENCE).until(() -> cluster.metric("s1", "stream_buffer_bytes"), bytes -> bytes < 8 << 20);
+        assertThatTheServerServes();
     }
 
     @Test
@@ -126,7 +140,14 @@ class StalledStreamsTest {
     /** Sends the requests, and reads nothing. */
     private void stall(String port, String client, List<Request> requests) {
         ClientCall<Request, Response> call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
-        call.start(new ClientCall.Listener<>() {}, new Metadata());
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        ended.add(call);
+                    }
+                },
+                new Metadata());
         call.sendMessage(Request.newBuilder()
                 .setOpen(Open.newBuilder().setPort(port).setClient(client))
                 .build());
@@ -134,13 +155,13 @@ class StalledStreamsTest {
         stalled.add(call);
     }
 
-    private void assertThatTheServerShedsAndServes(String port, List<Request> requests) throws IOException {
-        double shedBefore = cluster.metric("s1", "streams_shed_total");
+    private void stallAll(String port, List<Request> requests) {
         for (int i = 0; i < STREAMS; i++) {
             stall(port, "stalled-" + i, requests);
         }
-        await().atMost(Cli.PATIENCE)
-                .until(() -> cluster.metric("s1", "streams_shed_total"), shed -> shed >= shedBefore + STREAMS / 4.0);
+    }
+
+    private void assertThatTheServerServes() {
         assertThat(cli.ok("take", "latest/out", "--timeout=1m").lines().equals(List.of(LARGE)))
                 .as("a new reader gets the large item")
                 .isTrue();

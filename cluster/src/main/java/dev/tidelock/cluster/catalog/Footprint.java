@@ -9,6 +9,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -41,12 +42,14 @@ public final class Footprint {
     }
 
     public static long of(Part part) {
-        return part.fragments().stream()
-                .mapToLong(fragment -> FRAGMENT_BYTES
-                        + (long) END_BYTES
-                                * (endsButCells(fragment) + fragment.cuts().size())
-                        + (long) CHANNEL_BYTES * fragment.atoms().size())
-                .sum();
+        return Contents.mostOf(List.of(part))
+                + part.fragments().stream()
+                        .mapToLong(fragment -> FRAGMENT_BYTES
+                                + (long) END_BYTES
+                                        * (endsButCells(fragment)
+                                                + fragment.cuts().size())
+                                + (long) CHANNEL_BYTES * fragment.atoms().size())
+                        .sum();
     }
 
     public static long limit(long heapBytes) {
@@ -100,7 +103,7 @@ public final class Footprint {
                 };
     }
 
-    private static void requireRoom(String subject, long bytes, long heapBytes) {
+    public static void requireRoom(String subject, long bytes, long heapBytes) {
         if (bytes > limit(heapBytes)) {
             throw new ClusterException(
                     ClusterException.Kind.REFUSED,
@@ -144,7 +147,9 @@ public final class Footprint {
         double rest = parts.values().stream().mapToLong(Long::longValue).sum();
         long channels = (long) CHANNEL_BYTES
                 * Math.max(0, layout.size().channels() - layout.buffers().size());
-        parts.replaceAll((_, bytes) -> bytes == 0 ? 0 : bytes + (long) (channels * (bytes / rest)));
+        parts.replaceAll((_, bytes) -> bytes == 0
+                ? 0
+                : bytes + (long) (channels * (bytes / rest)) + layout.size().contentBytes());
         return parts;
     }
 }

@@ -38,8 +38,12 @@ public record Layout(
         closedPorts = Objects.requireNonNullElse(closedPorts, Map.of());
     }
 
-    /** As {@code check} counts. */
-    public record Size(int channels, int regions, int fragments) {}
+    /**
+     * As {@code check} counts.
+     *
+     * @param contentBytes the most {@link Contents} of a part; 0 if a release before 0.3 deployed it
+     */
+    public record Size(int channels, int regions, int fragments, long contentBytes) {}
 
     /**
      * A part, on the shard that runs it now.

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.control;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
@@ -88,6 +89,7 @@ public final class Controller implements Copy.CatalogDuty {
     private final Calls calls;
     private final LeaderCalls leaders;
     private final Absences absences;
+    private final Workroom deploys = new Workroom(Runtime.getRuntime().maxMemory());
     private volatile @Nullable Term current;
 
     public Controller(MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders) {
@@ -155,14 +157,25 @@ public final class Controller implements Copy.CatalogDuty {
     /** A request without a subject only asks. */
     private <Q, R> void serveChange(
             Method<Q, R> method, Function<Q, @Nullable Subject> subjects, BiFunction<Term, Q, R> handler) {
-        serve(Changes.carrying(method), (term, copy) -> {
+        BiFunction<Term, Changes.Copy, R> change = (term, copy) -> {
             Q request = Codec.read(copy.request(), method.request());
             Subject subject = subjects.apply(request);
             Supplier<R> work = () -> answer(method, () -> handler.apply(term, request));
             return subject == null
                     ? work.get()
                     : method.reply().cast(term.changes().answer(copy, subject, work));
-        });
+        };
+        serve(Changes.carrying(method), method.equals(DEPLOY) ? inWorkroom(change) : change);
+    }
+
+    private <R> BiFunction<Term, Changes.Copy, R> inWorkroom(BiFunction<Term, Changes.Copy, R> change) {
+        return (term, copy) -> {
+            long arrivedNanos = System.nanoTime() - copy.ageNanos();
+            return deploys.run(
+                    copy.request().size(),
+                    () -> change.apply(
+                            term, new Changes.Copy(copy.id(), System.nanoTime() - arrivedNanos, copy.request())));
+        };
     }
 
     /** Handlers run on the term's threads, so that its end interrupts them and their callers move on. */

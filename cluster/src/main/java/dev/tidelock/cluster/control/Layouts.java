@@ -3,6 +3,7 @@ package dev.tidelock.cluster.control;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import dev.tidelock.cluster.catalog.Contents;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
@@ -52,7 +53,8 @@ final class Layouts {
         return new Layout(
                 id,
                 digest,
-                new Layout.Size(connector.plainChannelCount(), plan.regions(), plan.fragments()),
+                new Layout.Size(
+                        connector.plainChannelCount(), plan.regions(), plan.fragments(), Contents.mostOf(plan.parts())),
                 plan.parts().stream()
                         .map(part -> part(part, ties.get(part.shard())))
                         .toList(),

@@ -92,7 +92,8 @@ final class Relocation {
                 return arrived();
             }
             if (progress == MoveOrders.Progress.GIVEN_UP || deadline.passed()) {
-                throw Waiting.unavailable("shard " + to + " did not catch up, or cannot reach the part's neighbours");
+                throw Waiting.unavailable("shard " + to
+                        + " did not catch up, reached the limit of its memory, or cannot reach the part's neighbours");
             }
         }
     }

@@ -85,7 +85,8 @@ public final class Waiting {
         return unavailable(cause.getMessage() == null ? cause.toString() : cause.getMessage());
     }
 
-    private static ClusterException interrupted() {
+    /** To be thrown in place of an {@link InterruptedException}. */
+    public static ClusterException interrupted() {
         Thread.currentThread().interrupt();
         return unavailable("the server is stopping, or no longer leads");
     }

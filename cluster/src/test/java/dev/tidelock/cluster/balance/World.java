@@ -235,7 +235,7 @@ final class World {
                 new Layout(
                         catalog.version(),
                         "",
-                        new Layout.Size(1, 1, 1),
+                        new Layout.Size(1, 1, 1, 0),
                         parts,
                         Map.of(),
                         Map.of(),

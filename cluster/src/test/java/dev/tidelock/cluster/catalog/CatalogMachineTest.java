@@ -65,7 +65,7 @@ class CatalogMachineTest {
         return new Layout(
                 id,
                 "",
-                new Layout.Size(0, 0, 0),
+                new Layout.Size(0, 0, 0, 0),
                 List.of(),
                 Map.of(),
                 Map.of(),

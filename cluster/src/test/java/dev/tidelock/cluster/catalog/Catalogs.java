@@ -25,7 +25,7 @@ public final class Catalogs {
         return new Layout(
                 id,
                 "",
-                new Layout.Size(0, 0, 0),
+                new Layout.Size(0, 0, 0, 0),
                 List.of(part),
                 Map.of(),
                 Map.of(),

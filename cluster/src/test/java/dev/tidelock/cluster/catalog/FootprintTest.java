@@ -7,10 +7,14 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.compiler.ConnectorCheck;
+import dev.tidelock.compiler.Planner;
+import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Part;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +88,29 @@ class FootprintTest {
     }
 
     @Test
+    void theExpressionsAndInitialItemsOfAPartCount() {
+        String patterns = "'a'.matches('a{490}')||".repeat(170) + "value";
+        Value item = Value.json('"' + "x".repeat(1_000_000) + '"');
+        for (Primitive heavy : List.of(new Primitive.Filter(patterns), new Primitive.Fifo(1, List.of(item)))) {
+            var connector = new Connector(
+                    List.of("a", "b"),
+                    List.of(new Connector.Port("a", 0, Operation.PUT), new Connector.Port("b", 1, Operation.TAKE)),
+                    List.of(new Connector.Channel(heavy, List.of(0), List.of(1), "")));
+            List<Part> parts = Planner.plan("heavy", 1, connector, List.of(), ShardSlot.madeUp(List.of()))
+                    .parts();
+            assertThat(Contents.mostOf(parts)).isBetween(4_000_000L, Footprint.of(parts.getFirst()));
+        }
+    }
+
+    @Test
+    void theContentsOfConnectorsAddUp() {
+        Catalog one = with(new Deployment("first", Stage.RUNNING, layout(1, 1, 300 << 20), null));
+        requireRoom(one, new Deployment("next", Stage.INSTALLING, layout(1, 1, 100 << 20), null), HEAP);
+        Deployment heavy = new Deployment("next", Stage.INSTALLING, layout(1, 1, 300 << 20), null);
+        assertThatThrownBy(() -> requireRoom(one, heavy, HEAP)).hasMessageContaining("limit");
+    }
+
+    @Test
     void theCatalogReadsBackALargeDefinition() {
         var entry = new CatalogMachine.Entry(Catalog.EMPTY, Map.of(1L, ByteString.copyFrom(new byte[16 << 20])));
         assertThat(Codec.read(Codec.write(entry), CatalogMachine.Entry.class)).isEqualTo(entry);
@@ -105,8 +132,21 @@ class FootprintTest {
 
     /** It takes 305 MiB. */
     private static Layout layout(int shard) {
-        var part = new Layout.PartPlace(shard, 200_000, List.of(), null, null);
+        return layout(shard, 200_000, 0);
+    }
+
+    private static Layout layout(int shard, long load, long contentBytes) {
+        var part = new Layout.PartPlace(shard, load, List.of(), null, null);
         return new Layout(
-                1, "", new Layout.Size(0, 1, 1), List.of(part), Map.of(), Map.of(), List.of(), List.of(), null, null);
+                1,
+                "",
+                new Layout.Size(0, 1, 1, contentBytes),
+                List.of(part),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                null,
+                null);
     }
 }

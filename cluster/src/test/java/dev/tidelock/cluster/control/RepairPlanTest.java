@@ -72,7 +72,7 @@ class RepairPlanTest {
         var layout = new Layout(
                 1,
                 "",
-                new Layout.Size(0, 0, 0),
+                new Layout.Size(0, 0, 0, 0),
                 List.of(part),
                 Map.of(),
                 Map.of(),

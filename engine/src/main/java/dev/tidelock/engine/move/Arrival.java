@@ -1,5 +1,7 @@
 package dev.tidelock.engine.move;
 
+import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.part.Whereabouts;
 import dev.tidelock.engine.proto.Messages;
@@ -16,11 +18,16 @@ import java.util.stream.Stream;
  * Nothing about its progress is saved, so a failover at either end begins the copy again.
  */
 final class Arrival {
+    /** Weighing takes a look at every end and client, so it is done once for so many bytes of records. */
+    private static final int STRIDE_BYTES = 256 << 10;
+
     private final Moves moves;
     private final Context context;
     private PartStore part;
     private Whereabouts whereabouts;
     private long attempt;
+    private long heapBytes;
+    private long unweighedBytes;
 
     Arrival(Moves moves, PartStore part) {
         this.moves = moves;
@@ -52,6 +59,10 @@ final class Arrival {
         return part.location().equals(location);
     }
 
+    long heapBytes() {
+        return heapBytes;
+    }
+
     /** Where the neighbours are comes with the copy. */
     Stream<Integer> peers() {
         return attempt == 0 ? Stream.of(part.location().other()) : whereabouts.peers();
@@ -67,6 +78,8 @@ final class Arrival {
             erase();
             part = install(context, part.part(), part.location());
             whereabouts = new Whereabouts(part);
+            part.sharing().count(part.ends());
+            heapBytes = 0;
         } else if (transfer.getAttempt() != attempt) {
             return;
         }
@@ -80,8 +93,16 @@ final class Arrival {
         if (transfer.getFirst()) {
             moves.residents.keepLinks();
         }
-        Messages.Receipt.Builder receipt =
-                Messages.Receipt.newBuilder().setAttempt(attempt).setNumber(transfer.getNumber());
+        unweighedBytes += transfer.getRecord().size();
+        if (unweighedBytes >= STRIDE_BYTES) {
+            unweighedBytes = 0;
+            heapBytes = Stocks.count(part).stream().mapToLong(Stock::bytes).sum()
+                    - part.sharing().savedBytes();
+        }
+        Messages.Receipt.Builder receipt = Messages.Receipt.newBuilder()
+                .setAttempt(attempt)
+                .setNumber(transfer.getNumber())
+                .setFull(heapBytes > 0 && moves.isFull());
         long deployment = message.getDeployment();
         context.afterCommit(() -> answer(
                 context, source, deployment, receipt.setLinked(isLinked()).build()));

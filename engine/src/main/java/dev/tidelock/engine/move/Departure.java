@@ -107,6 +107,10 @@ final class Departure {
             }
             return;
         }
+        if (receipt.getFull() && !hasLeft()) {
+            moves.callOff(store.part().deployment());
+            return;
+        }
         headway |= receipt.getLinked() || hasLeft();
         boolean caughtUp = current.acknowledge(receipt.getNumber());
         if (caughtUp && receipt.getLinked() && running != null && running.isRunning()) {

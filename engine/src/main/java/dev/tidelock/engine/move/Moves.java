@@ -37,6 +37,9 @@ public final class Moves implements Mover {
 
         void relocate(long deployment, Effect.Locate location);
 
+        /** What the parts that are arriving may take together. */
+        long roomBytes();
+
         /** What {@link #peers} gives may have changed. */
         void keepLinks();
     }
@@ -196,6 +199,11 @@ public final class Moves implements Mover {
     /** Whether it is the part named {@code origin}, after that move or a later one. */
     private static boolean isStay(PartStore part, int origin, int moves) {
         return part.location().origin() == origin && part.location().moves() >= moves;
+    }
+
+    /** A part runs on while it is copied, so it can outgrow the room that was set aside when its move began. */
+    boolean isFull() {
+        return arrivals.values().stream().mapToLong(Arrival::heapBytes).sum() > residents.roomBytes();
     }
 
     void callOff(long deployment) {

@@ -10,6 +10,7 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Turnstile;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * many regions of its connector search so at once.
  */
 final class Finder {
+    private static final int LITTLE_BYTES = 16 << 10;
+
     private record Found(boolean step, long tookNanos) {}
 
     Step step = new Step();
@@ -28,6 +31,7 @@ final class Finder {
     private final Chore watch;
     private final Turnstile.Ticket place;
     private boolean slow;
+    private boolean cancelled;
     private @Nullable Aside<Found> search;
 
     /** What the latest search read, if it was made aside. */
@@ -96,6 +100,7 @@ final class Finder {
     }
 
     void cancel() {
+        cancelled = true;
         if (search != null) {
             search.cancel();
         } else {
@@ -137,6 +142,14 @@ final class Finder {
         }
     }
 
+    private boolean holdsMuch() {
+        return IntStream.range(0, step.uses())
+                        .mapToObj(step::value)
+                        .mapToLong(value -> value == null ? 0 : value.size())
+                        .sum()
+                > LITTLE_BYTES;
+    }
+
     private void cancelIfPointless() {
         if (search != null && snapshot != null) {
             if (!region.part.isRunning() || snapshot.isDeserted()) {
@@ -144,8 +157,10 @@ final class Finder {
             } else {
                 watch.schedule();
             }
+        } else if (unchecked && !cancelled && region.part.isRunning() && holdsMuch()) {
+            watch.schedule();
         } else if (!place.isWaiting()) {
-            // A region that may not fire for now keeps no other from searching.
+            // A region that may not fire for now keeps no other from searching, unless such steps would fill the heap.
             place.leave();
         }
     }

@@ -37,6 +37,8 @@ public final class Budget {
     /** A change of placement may gather the items of several full shards on one, for a while. */
     private static final int LIMITS_INHERITED = 3;
 
+    private static final int TOMBSTONE_BYTES = 48;
+
     /** Room comes an item at a time, and is offered to all who wait once in this time. */
     private static final long WAKE_MILLIS = 5;
 
@@ -59,6 +61,8 @@ public final class Budget {
         }
     }
 
+    final RoundLoad rounds = new RoundLoad();
+
     private final Set<Account> accounts = new LinkedHashSet<>();
     private final Set<Occupant> heldBack = new LinkedHashSet<>();
     private final Chore wake;
@@ -71,6 +75,7 @@ public final class Budget {
     private long savedPutBytes;
     private long requestBytes;
     private long lentBytes;
+    private long tombstones;
     private long limitBytes = Long.MAX_VALUE;
     private long requestLimitBytes = Long.MAX_VALUE;
     private long notchBytes = Long.MAX_VALUE;
@@ -94,6 +99,7 @@ public final class Budget {
         }
         limitBytes = newLimitBytes;
         notchBytes = Math.max(Limits.MODEST_BYTES, limitBytes / NOTCHES_IN_LIMIT);
+        rounds.limit(limitBytes);
         reviewAll.run();
     }
 
@@ -112,6 +118,11 @@ public final class Budget {
      */
     public boolean hasRoomToSave(long connectorsWaitingBytes, boolean next) {
         return savedPutBytes < limitBytes / (next || connectorsWaitingBytes < Limits.MODEST_BYTES ? 2 : 4);
+    }
+
+    /** Tombstones have an eighth of the limit to themselves, since nothing that a client can do removes one. */
+    public boolean hasRoomForTombstone() {
+        return tombstones * TOMBSTONE_BYTES < limitBytes / 8;
     }
 
     /** The account is null if the deployment has no part here. */
@@ -141,6 +152,7 @@ public final class Budget {
         private long ownSavedPutBytes;
         private long ownRequestBytes;
         private long ownLentBytes;
+        private long ownTombstones;
         private boolean borrowing;
         private @Nullable Chore passes;
         private boolean open = true;
@@ -220,6 +232,13 @@ public final class Budget {
             }
         }
 
+        public void countTombstones(long more) {
+            if (open) {
+                ownTombstones += more;
+                tombstones += more;
+            }
+        }
+
         /** The part has dropped its items, and takes no more. */
         public void close() {
             for (Kind kind : Kind.values()) {
@@ -227,6 +246,7 @@ public final class Budget {
             }
             countSavedPuts(-ownSavedPutBytes);
             countRequests(-ownRequestBytes);
+            countTombstones(-ownTombstones);
             setBorrowing(false);
             open = false;
             accounts.remove(this);

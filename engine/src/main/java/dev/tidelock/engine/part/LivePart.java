@@ -34,8 +34,8 @@ public final class LivePart {
     public final Chain self;
 
     public final Firing.Queue firing;
-    public final Turnstile searchesAside = new Turnstile(SEARCHES_ASIDE);
-    public final RoundLoad rounds = new RoundLoad();
+    public final Turnstile searchesAside;
+    public final RoundLoad.Share rounds;
     public final Budget budget;
     public final Budget.Account account;
     public final Tracers tracers = new Tracers();
@@ -56,6 +56,8 @@ public final class LivePart {
         this.context = context;
         this.firing = context.firing.new Queue();
         this.budget = budget;
+        this.searchesAside = new Turnstile(SEARCHES_ASIDE, context.searchesAside);
+        this.rounds = budget.rounds.new Share();
         this.store = store;
         this.whereabouts = new Whereabouts(store);
         Effect.Locate own = store.location();
@@ -109,6 +111,8 @@ public final class LivePart {
     /** This leader has let go of the part, which must not change any more. */
     public void close() {
         removed = true;
+        rounds.close();
+        searchesAside.close();
     }
 
     /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */

@@ -138,6 +138,7 @@ public final class ClientLane extends Lane {
 
     /** Lets a request wait that {@link Admission} has let through. */
     void admit(PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
+        timeouts.beforeAsking(seq);
         if (durable != null) {
             durable.beforeAsking(seq);
         }

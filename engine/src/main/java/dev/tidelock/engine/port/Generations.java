@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.StoredGenerations;
 import dev.tidelock.engine.turn.Context;
@@ -19,6 +20,9 @@ import dev.tidelock.engine.turn.Context;
  * keeps each that was replaced, so that a late attempt to begin it fails.
  */
 final class Generations {
+    /** A port may have this many tombstones though its shard has no room for them. */
+    private static final int ASSURED_TOMBSTONES = 16;
+
     private final PortEnd port;
     private final Context context;
     private final StoredGenerations stored;
@@ -32,6 +36,7 @@ final class Generations {
         this.stored = port.store.generations();
         Effect.Tombstone witness = stored.erasureAfterDisplaced();
         lostNanos = witness == null ? Long.MIN_VALUE : began(witness);
+        port.region.part.account.countTombstones(stored.tombstones());
     }
 
     /** Whether the session may open. If not, it has been ended. */
@@ -120,14 +125,20 @@ final class Generations {
     }
 
     private void bury(long key, long generation) {
-        Effect.Tombstone displaced = stored.displacedBy(key);
-        if (displaced != null
-                && displaced.key() != key
-                && displaced.generation() != FIRST_GENERATION
-                && !stored.isOfLedger(displaced.generation())) {
-            lostNanos = Math.max(lostNanos, began(displaced));
+        LivePart part = port.region.part;
+        int before = stored.tombstones();
+        int most = part.budget.hasRoomForTombstone() ? StoredGenerations.TOMBSTONES : ASSURED_TOMBSTONES;
+        if (before >= most && stored.tombstone(key) == null) {
+            Effect.Tombstone oldest = stored.oldestTombstone();
+            if (oldest.generation() != FIRST_GENERATION && !stored.isOfLedger(oldest.generation())) {
+                lostNanos = Math.max(lostNanos, began(oldest));
+            }
+            if (before < StoredGenerations.TOMBSTONES) {
+                part.write(new Effect.Tombstone(port.store.index(), 0, StoredGenerations.PUSH_OUT));
+            }
         }
-        port.region.part.write(new Effect.Tombstone(port.store.index(), key, generation));
+        part.write(new Effect.Tombstone(port.store.index(), key, generation));
+        part.account.countTombstones(stored.tombstones() - before);
     }
 
     private long unique() {

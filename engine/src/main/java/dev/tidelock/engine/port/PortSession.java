@@ -29,8 +29,8 @@ public final class PortSession implements Session {
     /** This session and no other, which is who waits for nearly every request. */
     final List<PortSession> alone = List.of(this);
 
-    /** Stands for each take that only this session waits for, without a timeout. */
-    final Request plainTake = Request.shared(alone);
+    /** Stands for each take since the last cancel that only this session waits for, without a timeout. */
+    Request plainTake = Request.shared(alone);
 
     private final Context context;
 
@@ -151,9 +151,9 @@ public final class PortSession implements Session {
 
     @Override
     public void cancel() {
-        ClientLane open = lane;
-        if (open != null) {
-            requests(open).forEach(request -> open.timeouts.expire(this, request));
+        if (lane != null) {
+            lane.timeouts.cancel(this, plainTake, lowestSeq, highestSeq);
+            plainTake = Request.shared(alone);
         }
     }
 
@@ -293,11 +293,7 @@ public final class PortSession implements Session {
     }
 
     private void withdrawAll(ClientLane open) {
-        requests(open).forEach(request -> open.withdraw(this, request));
-    }
-
-    private List<Request> requests(ClientLane open) {
-        return open.waiting.of(this::equals, lowestSeq, highestSeq);
+        open.waiting.of(this::equals, lowestSeq, highestSeq).forEach(request -> open.withdraw(this, request));
     }
 
     /** Answers to consecutive operations, which wait for the same record. */

@@ -38,7 +38,7 @@ final class Request {
         this.fingerprint = fingerprint;
     }
 
-    /** A take that stands for many, and so never changes. */
+    /** A take that stands for many, and so never changes, except that all of them expire together. */
     static Request shared(List<PortSession> sessions) {
         Request request = new Request(ANY_SEQ, 0);
         request.sessions = sessions;
@@ -52,6 +52,8 @@ final class Request {
     Request copyFor(long ownSeq) {
         Request copy = new Request(ownSeq, fingerprint);
         copy.sessions = sessions;
+        copy.expired = expired;
+        copy.expiredNanos = expiredNanos;
         return copy;
     }
 

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.port;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
@@ -28,13 +30,15 @@ final class Timeouts {
 
     private final ClientLane lane;
     private final Context context;
+    private final Runnable sweepAgain;
     private final Chore retry;
     private final Map<PortSession, Run> runs = new LinkedHashMap<>(0);
 
     Timeouts(ClientLane lane, Context context) {
         this.lane = lane;
         this.context = context;
-        this.retry = new Chore(work -> context.timers.after(LOOK_NANOS / 10, work), () -> lane.sweep.schedule());
+        this.sweepAgain = () -> lane.sweep.schedule();
+        this.retry = new Chore(work -> context.timers.after(LOOK_NANOS / 10, work), sweepAgain);
     }
 
     void start(PortSession session, Request request, long timeoutNanos) {
@@ -69,16 +73,73 @@ final class Timeouts {
         return run == null ? own : run.timeoutNanos();
     }
 
-    void expire(PortSession session, Request request) {
-        if (request.seq >= lane.waiting.gap() && request.seq >= lane.cursor) {
-            giveUp(session, request, "an earlier seq has not arrived");
+    /** Expires the session's requests. Those that {@code takes} stands for take no memory until they are answered. */
+    void cancel(PortSession session, Request takes, long firstSeq, long lastSeq) {
+        boolean shared = false;
+        for (long seq = Math.max(firstSeq, lane.position()); seq <= lastSeq; seq++) {
+            Request request = lane.waiting.get(seq);
+            if (request == takes) {
+                shared = true;
+            } else if (request != null
+                    && !request.isShared()
+                    && request.sessions().contains(session)) {
+                expire(session, request);
+            }
+        }
+        if (shared) {
+            takes.expired = true;
+            takes.expiredNanos = context.nowNanos;
+            lane.sweep.schedule();
+            giveUpRun(takes, Math.max(lane.waiting.gap(), lane.cursor), lastSeq);
+            awaitRefusals(takes, lastSeq);
+        }
+    }
+
+    /** A cancelled take that is asked for again leaves its run, so it needs a timer of its own. */
+    void beforeAsking(long seq) {
+        Request known = lane.waiting.get(seq);
+        if (known != null && known.isShared() && known.expired) {
+            awaitRefusal(known.sessions().getFirst(), lane.waiting.own(seq));
+        }
+    }
+
+    private void expire(PortSession session, Request request) {
+        if (isBehindGap(request.seq)) {
+            giveUp(session, request, whyUnsettled(request));
         } else if (request.sessions().contains(session)) {
             request.expiredNanos = request.expired ? request.expiredNanos : context.nowNanos;
             request.expired = true;
             lane.sweep.schedule();
-            Timers.Timer grace =
-                    context.timers.after(GRACE_NANOS, () -> giveUp(session, request, whyUnsettled(request)));
-            request.keep(session, 0, grace);
+            awaitRefusal(session, request);
+        }
+    }
+
+    private void awaitRefusal(PortSession session, Request request) {
+        Timers.Timer grace = context.timers.after(GRACE_NANOS, () -> giveUp(session, request, whyUnsettled(request)));
+        request.keep(session, 0, grace);
+    }
+
+    /** Takes that wait only for their turn to be refused are not given up. */
+    private void awaitRefusals(Request takes, long lastSeq) {
+        context.timers.after(GRACE_NANOS, () -> {
+            if (lane.position() <= lastSeq && isFirstExpired() && !lane.isInDoubt() && lane.kept.hasRoomForTimeout()) {
+                awaitRefusals(takes, lastSeq);
+            } else {
+                giveUpRun(takes, lane.position(), lastSeq);
+            }
+        });
+    }
+
+    private void giveUpRun(Request takes, long firstSeq, long lastSeq) {
+        for (long seq = firstSeq; seq <= lastSeq; seq++) {
+            if (lane.waiting.get(seq) == takes) {
+                long from = seq;
+                if (!context.cancellations.take(() -> giveUpRun(takes, from, lastSeq))) {
+                    return;
+                }
+                Request request = lane.waiting.own(seq);
+                giveUp(takes.sessions().getFirst(), request, whyUnsettled(request));
+            }
         }
     }
 
@@ -91,16 +152,20 @@ final class Timeouts {
     void refuseExpired() {
         boolean behind = lane.port.region.isBehind();
         while (isFirstExpired() && !lane.isInDoubt()) {
-            Request first = lane.waiting.own(lane.position());
+            Request first = requireNonNull(lane.waiting.get(lane.position()));
             if ((behind && context.nowNanos < first.expiredNanos + LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;
             }
+            if (first.isShared() && !context.cancellations.take(sweepAgain)) {
+                return;
+            }
             Effect.Use refusal =
                     new Effect.Use(lane.port.store.index(), lane.id, 0, first.fingerprint, null, Ledger.TIMEOUT);
+            long seq = lane.position();
             lane.part.write(refusal);
             context.count(Counter.REFUSALS);
-            lane.settled(first.seq, refusal, false);
+            lane.settled(seq, refusal, false);
             lane.refresh();
             lane.port.changed();
             if (lane.port.kind() == End.Kind.TAKE) {
@@ -126,7 +191,14 @@ final class Timeouts {
         runs.remove(asker);
     }
 
+    private boolean isBehindGap(long seq) {
+        return seq >= lane.waiting.gap() && seq >= lane.cursor;
+    }
+
     private String whyUnsettled(Request request) {
+        if (isBehindGap(request.seq)) {
+            return "an earlier seq has not arrived";
+        }
         if (request.seq < lane.cursor || lane.port.recovering) {
             return "its step is in doubt";
         }

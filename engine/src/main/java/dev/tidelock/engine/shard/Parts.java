@@ -156,6 +156,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public long roomBytes() {
+        return budget.space(null).roomBytes();
+    }
+
+    @Override
     public void keepLinks() {
         Set<Integer> peers = new TreeSet<>();
         moves.peers().forEach(peers::add);

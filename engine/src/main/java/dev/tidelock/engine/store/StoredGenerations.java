@@ -15,9 +15,13 @@ public final class StoredGenerations {
     /** Part of the format, since each copy drops the oldest by itself. */
     public static final int TOMBSTONES = 1024;
 
+    /** As the generation of a tombstone, it adds none, and pushes out the oldest. */
+    public static final long PUSH_OUT = Opening.ANY_GENERATION;
+
     private final Map<Integer, Effect.Generation> byLane = new LinkedHashMap<>(0);
     private final Multiset<Long> ofLedgers = HashMultiset.create(0);
     private final Deque<Effect.Tombstone> tombstones = new ArrayDeque<>(0);
+    private Effect.@Nullable Tombstone pushedOut;
 
     public long of(int lane) {
         Effect.Generation known = byLane.get(lane);
@@ -37,15 +41,17 @@ public final class StoredGenerations {
         return null;
     }
 
-    /** The one that a tombstone with this key would push out. */
-    public Effect.@Nullable Tombstone displacedBy(long key) {
-        Effect.Tombstone same = tombstone(key);
-        return same != null || tombstones.size() < TOMBSTONES ? same : tombstones.getFirst();
+    public int tombstones() {
+        return tombstones.size();
+    }
+
+    public Effect.Tombstone oldestTombstone() {
+        return tombstones.getFirst();
     }
 
     /** The first erasure since the tombstones that have been pushed out, if any may have been. */
     public Effect.@Nullable Tombstone erasureAfterDisplaced() {
-        return tombstones.size() < TOMBSTONES
+        return tombstones.size() < TOMBSTONES && pushedOut == null
                 ? null
                 : tombstones.stream()
                         .filter(tombstone -> tombstone.generation() < 0)
@@ -73,15 +79,22 @@ public final class StoredGenerations {
     }
 
     void add(Effect.Tombstone tombstone) {
-        Effect.Tombstone displaced = displacedBy(tombstone.key());
-        if (displaced != null) {
-            tombstones.remove(displaced);
+        if (tombstone.generation() == PUSH_OUT) {
+            pushedOut = tombstone;
+            tombstones.poll();
+            return;
+        }
+        if (!tombstones.removeIf(other -> other.key() == tombstone.key()) && tombstones.size() == TOMBSTONES) {
+            tombstones.remove();
         }
         tombstones.add(tombstone);
     }
 
     void describe(Consumer<Effect> out) {
         byLane.values().forEach(out);
+        if (pushedOut != null) {
+            out.accept(pushedOut);
+        }
         tombstones.forEach(out);
     }
 }

@@ -28,6 +28,12 @@ public final class Context {
     public final TimeOfDay timeOfDay = new TimeOfDay(this);
     public final Firing firing;
 
+    /** For the answers to cancelled takes, which cost far more than the takes did. */
+    public final Quota cancellations = new Quota(this);
+
+    /** For each part's searches aside beyond its first. */
+    public final Turnstile.Pool searchesAside = new Turnstile.Pool(16);
+
     /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */
     public final Deque<Runnable> sweeping = new ArrayDeque<>();
 

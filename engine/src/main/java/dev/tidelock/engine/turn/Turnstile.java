@@ -3,13 +3,34 @@ package dev.tidelock.engine.turn;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
-/** Lets only a few in at a time, in the order in which they asked. */
+/**
+ * Lets only a few in at a time, in the order in which they asked. One place is its own, so that it never waits for another
+ * turnstile, and it borrows the rest.
+ */
 public final class Turnstile {
-    private final SequencedSet<Ticket> waiting = new LinkedHashSet<>(0);
-    private int free;
+    /** The places that several turnstiles share. */
+    public static final class Pool {
+        private int free;
 
-    public Turnstile(int places) {
-        free = places;
+        Pool(int places) {
+            free = places;
+        }
+    }
+
+    private final SequencedSet<Ticket> waiting = new LinkedHashSet<>(0);
+    private final int places;
+    private Pool pool;
+    private int taken;
+
+    public Turnstile(int places, Pool pool) {
+        this.places = places;
+        this.pool = pool;
+    }
+
+    /** Gives back what it has borrowed, and borrows no more. */
+    public void close() {
+        pool.free += Math.max(0, taken - 1);
+        pool = new Pool(0);
     }
 
     /** One user's standing. */
@@ -24,8 +45,8 @@ public final class Turnstile {
 
         /** Returns whether it is inside. If not, it waits. */
         public boolean enter() {
-            if (!inside && free > 0) {
-                free--;
+            if (!inside && (taken == 0 || (taken < places && pool.free > 0))) {
+                pool.free -= taken++ == 0 ? 0 : 1;
                 inside = true;
             } else if (!inside) {
                 waiting.add(this);
@@ -44,7 +65,7 @@ public final class Turnstile {
                 next.inside = true;
                 next.admitted.run();
             } else if (inside) {
-                free++;
+                pool.free += --taken == 0 ? 0 : 1;
             } else if (!waiting.isEmpty()) {
                 waiting.remove(this);
             }

@@ -3,6 +3,7 @@ package dev.tidelock.server.admin;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
@@ -14,6 +15,7 @@ import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
@@ -37,12 +39,16 @@ public final class AdminApi implements AutoCloseable {
     /** The largest request, which is a deploy. */
     public static final int REQUEST_BYTES = 64 << 20;
 
+    /** The largest request of any other method. */
+    public static final int SMALL_REQUEST_BYTES = 64 << 10;
+
     private static final int CALLS_AT_ONCE = 512;
     private static final int ID_LENGTH = 64;
 
     private final ClusterAdmin cluster;
     private final Map<String, Method<?>> methods;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Workroom deploys = new Workroom(Runtime.getRuntime().maxMemory());
     private final Semaphore room = new Semaphore(CALLS_AT_ONCE);
 
     private record Method<T extends Record>(Class<T> type, Body<T> body) {
@@ -92,7 +98,20 @@ public final class AdminApi implements AutoCloseable {
                 throw Failure.NOT_FOUND.because(
                         "there is no such method" + NearNames.suggest(name, methods().stream()));
             }
-            return method.call(json, pass.grants(), cluster.during(call));
+            Supplier<ByteString> work = () -> method.call(json, pass.grants(), cluster.during(call));
+            if (method.type() == Deploy.class) {
+                return deploys.run(json.size(), () -> {
+                    Footprint.requireRoom(
+                            "the connector is too large: reading it would take",
+                            AdminJson.heapBytes(json),
+                            Runtime.getRuntime().maxMemory());
+                    return work.get();
+                });
+            }
+            if (json.size() > SMALL_REQUEST_BYTES) {
+                throw Failure.TOO_LARGE.because("this request may have at most " + SMALL_REQUEST_BYTES + " bytes");
+            }
+            return work.get();
         });
     }
 

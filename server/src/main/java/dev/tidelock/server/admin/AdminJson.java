@@ -3,7 +3,6 @@ package dev.tidelock.server.admin;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -15,6 +14,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.ports.JsonText;
@@ -28,13 +28,18 @@ import org.jspecify.annotations.Nullable;
 public final class AdminJson {
     private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
 
+    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
+
+    // What a request takes at most while it is read and passed on.
+    private static final int COPIES = 5;
+    private static final int STRING_BYTES = 90;
+    private static final int TOKEN_BYTES = 25;
+
     /** Nothing is converted from another type, since a guess could drop items. */
-    private static final ObjectMapper STRICT = JsonMapper.builder(
-                    Json.MAPPER.getFactory().copy())
+    private static final ObjectMapper STRICT = JsonMapper.builder()
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .addModule(new SimpleModule().addDeserializer(String.class, new Text()))
             .build()
             .setSubtypeResolver(Json.MAPPER.getSubtypeResolver());
@@ -54,9 +59,22 @@ public final class AdminJson {
 
     private AdminJson() {}
 
+    /** What {@link #read} would take. Finding that out takes next to nothing. */
+    static long heapBytes(ByteString json) {
+        long bytes = (long) COPIES * json.size();
+        try (JsonParser parser = PARSERS.of(json)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                bytes += token == JsonToken.VALUE_STRING ? STRING_BYTES : token.isStructEnd() ? 0 : TOKEN_BYTES;
+            }
+        } catch (IOException _) {
+            // Reading will stop at the same place, and say why.
+        }
+        return bytes;
+    }
+
     public static <T extends Record> T read(ByteString json, Class<T> type) {
-        try {
-            T request = STRICT.readerFor(type).readValue((json.isEmpty() ? EMPTY_OBJECT : json).newInput());
+        try (JsonParser parser = PARSERS.of(json.isEmpty() ? EMPTY_OBJECT : json)) {
+            T request = STRICT.readerFor(type).readValue(parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION));
             requireFields(request);
             return request;
         } catch (UnrecognizedPropertyException e) {

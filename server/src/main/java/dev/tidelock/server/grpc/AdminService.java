@@ -19,13 +19,16 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import org.apache.commons.lang3.StringUtils;
 
 /** {@code Admin} over gRPC. As its own interceptor, it checks the token before any request is read. */
-final class AdminService extends AdminGrpc.AdminImplBase implements ServerInterceptor {
+final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     private static final Context.Key<Pass> PASS = Context.key("pass");
     // A description travels percent-encoded in a header, and clients accept 8 KiB of headers.
     private static final int MESSAGE_LENGTH = 2000;
@@ -38,6 +41,18 @@ final class AdminService extends AdminGrpc.AdminImplBase implements ServerInterc
         this.admin = admin;
         this.gatekeeper = gatekeeper;
         this.network = network;
+    }
+
+    ServerServiceDefinition definition() {
+        var call = AdminGrpc.getCallMethod();
+        ServerServiceDefinition service = ServerServiceDefinition.builder(AdminGrpc.SERVICE_NAME)
+                .addMethod(
+                        call.toBuilder(new AdminMarshaller(), call.getResponseMarshaller())
+                                .build(),
+                        ServerCalls.asyncUnaryCall(this::call))
+                .addMethod(AdminGrpc.getTraceMethod(), ServerCalls.asyncServerStreamingCall(this::trace))
+                .build();
+        return ServerInterceptors.intercept(service, this);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidelock.server.grpc;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tidelock.server.api.AnswerBudget;
+import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.metrics.Metrics;
 import io.grpc.Grpc;
@@ -42,6 +43,10 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     /** A response up to this size needs no room. */
     static final int SMALL_RESPONSE_BYTES = 64 << 10;
 
+    /** An open stream that holds nothing takes up to a quarter of this. */
+    private static final int HEAP_BYTES_PER_CALL = 16 << 10;
+
+    private final long mostCalls;
     private final long limitBytes;
     private final Metrics metrics;
     private final BufferPool pool = new BufferPool(this::count);
@@ -49,11 +54,14 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     private final RateLimiter warnings = RateLimiter.create(0.1);
     private final Map<SocketAddress, Outlet> outlets = new ConcurrentHashMap<>();
     private final AnswerBudget responses;
+    private final Unsent.Budget unsent;
 
     /** The JVM allows as much outside the heap as in it, and the traffic between servers needs its share. */
     CallBuffers(long heapBytes, Metrics metrics) {
         limitBytes = Math.max(LEAST_LIMIT_BYTES, heapBytes / 3);
+        mostCalls = heapBytes / HEAP_BYTES_PER_CALL;
         responses = new AnswerBudget(limitBytes / 2);
+        unsent = new Unsent.Budget(heapBytes);
         this.metrics = metrics;
         metrics.watchStreamBuffers(pool::pinnedDirectMemory);
     }
@@ -92,6 +100,19 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
         CallWatch watch = CallWatch.current();
         Outlet outlet = outlets.getOrDefault(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), new Outlet());
         return responses.claim(outlet, () -> shed(watch));
+    }
+
+    /** For the stream that is starting on this thread. Calls that end by themselves, as an undeploy does, need not ask. */
+    void requireRoomForStream() {
+        if (calls.size() > mostCalls) {
+            throw Failure.TOO_MANY.because("this server has " + mostCalls + " streams open, the limit for its heap");
+        }
+    }
+
+    /** A queue for the responses of the call that is starting on this thread. */
+    Unsent queue() {
+        CallWatch watch = CallWatch.current();
+        return new Unsent(unsent, () -> shed(watch));
     }
 
     private void count() {

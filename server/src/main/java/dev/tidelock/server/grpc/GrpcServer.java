@@ -1,6 +1,7 @@
 package dev.tidelock.server.grpc;
 
 import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
@@ -15,7 +16,6 @@ import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
 import io.grpc.Server;
-import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
@@ -87,7 +87,10 @@ public final class GrpcServer implements Closeable {
                                     buffers,
                                     network,
                                     roundTrips);
-                            stream.start(() -> gatekeeper.admit(headers.get(AUTHORIZATION)));
+                            stream.start(() -> {
+                                buffers.requireRoomForStream();
+                                return gatekeeper.admit(headers.get(AUTHORIZATION));
+                            });
                             return stream;
                         })
                 .build();
@@ -104,7 +107,10 @@ public final class GrpcServer implements Closeable {
                 .flowControlWindow(WINDOW_BYTES)
                 .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION)
                 .maxInboundMetadataSize(Token.HEADER_BYTES)
-                .maxInboundMessageSize(AdminApi.REQUEST_BYTES)
+                .maxInboundMessageSize(Math.clamp(
+                        Workroom.mostJsonBytes(Runtime.getRuntime().maxMemory()),
+                        2 * RequestMarshaller.REQUEST_BYTES,
+                        AdminApi.REQUEST_BYTES))
                 // The size of a compressed request would not be known before it is decoded.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
@@ -112,7 +118,7 @@ public final class GrpcServer implements Closeable {
                 .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
                 .permitKeepAliveWithoutCalls(true)
                 .addService(portsService)
-                .addService(ServerInterceptors.intercept(adminService, adminService));
+                .addService(adminService.definition());
         buffers.install(builder);
         if (credentials != null) {
             builder.sslContext(GrpcSslContexts.configure(credentials.tls()).build());

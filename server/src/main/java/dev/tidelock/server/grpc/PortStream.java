@@ -23,7 +23,6 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * One {@code Ports.Session} stream. Everything here runs on its connection's thread.
  *
  * <p>The next request is read only when the client has taken in its responses, and the shard and the server have
- * room. Until then, HTTP/2 flow control holds the client back.
+ * room. Until then, HTTP/2 flow control holds the client back. Since only a {@code cancel} or {@code done} may make room
+ * for puts, a stream that has long waited for that reads on, and skips them.
  */
 final class PortStream extends ServerCall.Listener<Request> {
     /** How much one stream may queue for the shard before it lets the shard catch up. */
@@ -42,6 +42,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private static final int UNSENT_BYTES = 256 << 10;
     private static final long HEARTBEAT_MILLIS = 100;
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ServerCall<Request, Response> call;
     private final Ports ports;
@@ -53,8 +54,8 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final EventExecutor thread;
     private final Liveness liveness;
     private final CallWatch watch = CallWatch.current();
-    // Responses refer to values that the shard keeps anyway, so they cost little until they are encoded.
-    private final ArrayDeque<Response> unsent = new ArrayDeque<>(2);
+    private final Unsent unsent;
+    private final SkippedPuts skipped = new SkippedPuts();
 
     private @Nullable Pass pass;
     private @Nullable PortClient client;
@@ -65,6 +66,12 @@ final class PortStream extends ServerCall.Listener<Request> {
     private Runnable leaveAudience = () -> {};
     private String connector = "";
     private long strideBytes;
+    private long heldSinceNanos;
+
+    /** How long it has waited for memory in all, since it last skipped. */
+    private long heldNanos;
+
+    private boolean skipping;
     private boolean reconnects;
     private boolean awaitingReader;
     private boolean awaitingMemory;
@@ -87,6 +94,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         this.relief = relief;
         this.metrics = metrics;
         this.waitingPuts = waitingPuts;
+        unsent = buffers.queue();
         room = buffers.claim(call);
         thread = network.current();
         liveness = network.liveness();
@@ -121,7 +129,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             } else if (request.hasOpen()) {
                 throw Failure.BAD_REQUEST.because("only the first request of a stream may have `open`");
             } else if (session != null) {
-                serve(session, new Batch(request, client));
+                serve(session, skipPuts(new Batch(request, client), client));
             }
         } catch (ApiException e) {
             fail(e);
@@ -197,6 +205,17 @@ final class PortStream extends ServerCall.Listener<Request> {
         }
     }
 
+    private Batch skipPuts(Batch batch, PortClient sender) {
+        if (!skipping || batch.request().getPutsCount() == 0) {
+            return batch;
+        }
+        skipped.add(batch.request().getPutsList());
+        if (skipped.isFull()) {
+            skipped.reject(this::send);
+        }
+        return new Batch(batch.request().toBuilder().clearPuts().build(), sender);
+    }
+
     private void serve(ShardSession shard, Batch batch) {
         if (readerRelief != null) {
             readerRelief.hear(batch.request());
@@ -239,12 +258,38 @@ final class PortStream extends ServerCall.Listener<Request> {
         awaitingReader = !unsent.isEmpty();
         if (awaitingReader) {
             metrics.pausedForReader();
-        } else if (waitingPuts.hasRoom()) {
+        } else if (skipping || waitingPuts.hasRoom()) {
+            call.request(1);
+        } else if (heldNanos >= PATIENCE_NANOS) {
+            heldNanos = 0;
+            skipUntilRoom();
             call.request(1);
         } else {
             metrics.pausedForMemory();
             awaitingMemory = true;
+            heldSinceNanos = System.nanoTime();
             startHeartbeat();
+        }
+    }
+
+    /** Every response leads here, and so does each heartbeat, which notices room that others have made. */
+    private void reviewMemory() {
+        long inAllNanos = heldNanos + System.nanoTime() - heldSinceNanos;
+        boolean hasRoom = waitingPuts.hasRoom();
+        if (hasRoom || inAllNanos >= PATIENCE_NANOS) {
+            awaitingMemory = false;
+            heldNanos = inAllNanos;
+            stopHeartbeat();
+            readNext();
+        }
+    }
+
+    private void skipUntilRoom() {
+        skipping = !ending && !waitingPuts.hasRoom();
+        if (skipping) {
+            var _ = thread.schedule(this::skipUntilRoom, HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            skipped.reject(this::send);
         }
     }
 
@@ -292,10 +337,10 @@ final class PortStream extends ServerCall.Listener<Request> {
     public void onReady() {
         while (!ended && call.isReady()) {
             room.release();
-            if (unsent.isEmpty() || !mayEncode(unsent.element())) {
+            if (unsent.isEmpty() || !mayEncode(unsent.first())) {
                 break;
             }
-            relief.sent(unsent.element());
+            relief.sent(unsent.first());
             call.sendMessage(unsent.remove());
         }
         if (ended || !unsent.isEmpty()) {
@@ -308,11 +353,8 @@ final class PortStream extends ServerCall.Listener<Request> {
             feed.onDrained();
         } else if (awaitingReader) {
             readNext();
-        } else if (awaitingMemory && waitingPuts.hasRoom()) {
-            // Every response leads here, and so does each heartbeat, which notices room that others have made.
-            awaitingMemory = false;
-            stopHeartbeat();
-            readNext();
+        } else if (awaitingMemory) {
+            reviewMemory();
         }
     }
 

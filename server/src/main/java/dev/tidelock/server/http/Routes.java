@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks what answers a request from its headers, so that one that will be turned down is never held in memory. */
 public final class Routes {
-    private static final int SMALL_BODY_BYTES = 64 << 10;
     private static final long CLOSE_READ_MILLIS = 50;
     private static final Set<HttpMethod> READ = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
@@ -94,7 +93,7 @@ public final class Routes {
                     "/v1/" + name,
                     methods,
                     (pass, receipt) -> acting(
-                            name.equals("deploy") ? AdminApi.REQUEST_BYTES : SMALL_BODY_BYTES,
+                            name.equals("deploy") ? AdminApi.REQUEST_BYTES : AdminApi.SMALL_REQUEST_BYTES,
                             receipt,
                             (body, _) -> admin.call(name, body, pass, "", receipt)
                                     .thenApply(json -> Reply.json(200, json))));
@@ -103,7 +102,7 @@ public final class Routes {
                 "/v1/trace",
                 POST,
                 (pass, _) -> new Endpoint(
-                        SMALL_BODY_BYTES,
+                        AdminApi.SMALL_REQUEST_BYTES,
                         (body, _) -> CompletableFuture.completedFuture(
                                 new Reply.Steps(AdminJson.read(body, Trace.class), pass))));
     }

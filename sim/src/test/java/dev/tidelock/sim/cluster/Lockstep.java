@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Real engines for scripted tests. A frame and a commit each take one tick of a millisecond, and nothing is random. */
@@ -174,6 +175,21 @@ final class Lockstep {
 
     Host host(int shard) {
         return requireNonNull(hosts.get(shard));
+    }
+
+    /** Starts a shard that runs nothing. */
+    Host addShard(int shard) {
+        logs.put(shard, CommittedState.empty(shard));
+        elect(shard);
+        return host(shard);
+    }
+
+    /** Begins to move the first part. */
+    void move(int target, Consumer<Boolean> arrived) {
+        Part part = plan.parts().getFirst();
+        host(target).engine.admin().mover().expect(part, 1, part.shard(), _ -> {});
+        run(5);
+        host(part.shard()).engine.admin().mover().send(part.deployment(), target, arrived);
     }
 
     /** Puts all shards so far apart, and lets what is on its way arrive. */

@@ -22,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Legal uses that would fill a heap, a record or a frame. */
@@ -268,6 +269,56 @@ class MemoryTest {
         greedy.session.close();
         modest.session.take(2, HOUR_NANOS);
         assertThat(modest.hears()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"sync, 1, refused", "lossy, 1, refused", "sync, 2, unknown"})
+    void cancelledTakesAreAnsweredAFewAtATimeAndTakeNoRoomMeanwhile(String channel, int firstSeq, String outcome) {
+        Lockstep cluster = new Lockstep("(in, out) { " + channel + "(in, out) }", "");
+        cluster.host(0).engine.admin().limitWaitingBytes(LIMIT);
+        Service greedy = cluster.open("out", "greedy");
+        IntStream.range(firstSeq, firstSeq + 60_000).forEach(seq -> greedy.session.take(seq, Session.NO_TIMEOUT));
+        cluster.run(5);
+        cluster.host(0).stalled = true;
+        greedy.session.cancel();
+        Service other = cluster.open("out", "other");
+        IntStream.rangeClosed(1, 1000).forEach(seq -> other.session.take(seq, HOUR_NANOS));
+        cluster.run(400);
+        assertThat(cluster.count("refusals")).isLessThan(20_000);
+
+        cluster.host(0).stalled = false;
+        assertThat(greedy.hears()).hasSize(60_000).allMatch(news -> news.endsWith(outcome));
+        assertThat(other.hears()).isEmpty();
+    }
+
+    @Test
+    void aTakeThatIsAskedForAfterACancelWaitsOn() {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
+        Service out = cluster.open("out");
+        IntStream.rangeClosed(1, 2).forEach(_ -> out.take());
+        out.session.cancel();
+        out.session.take(2, Session.NO_TIMEOUT);
+        out.take();
+        cluster.run(1000);
+        assertThat(out.hears()).containsExactly("1 refused");
+        assertThat(fill(cluster, "in", 2).completions()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPartThatOutgrowsItsTargetWhileItMovesStays(boolean grows) {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<1000>(in, out) }", "");
+        Lockstep.Host target = cluster.addShard(1);
+        target.engine.admin().limitStoredBytes(MEBIBYTE);
+        target.distance = 20;
+        List<Boolean> arrived = new ArrayList<>();
+        cluster.move(1, arrived::add);
+        int items = fill(cluster, "in", grows ? 20 : 2).completions();
+        cluster.runUntil(2000, () -> !arrived.isEmpty());
+        assertThat(arrived).containsExactly(!grows);
+        if (grows) {
+            drain(cluster, "out", items);
+        }
     }
 
     @Test
