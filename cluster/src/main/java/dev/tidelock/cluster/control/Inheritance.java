@@ -72,9 +72,10 @@ final class Inheritance {
         if (approval == Approval.BY_NAME) {
             bequeathByName(layout, after);
         } else if (before != null) {
+            var succession = new Succession(before.connector(), before.plan(), after.connector(), after.plan());
             bequeath(
-                    new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
-                    approval == Approval.CURRENT ? lineage(layout, before) : Lineage.NONE,
+                    succession,
+                    approval == Approval.CURRENT ? past(layout, before, succession) : Lineage.NONE,
                     approval);
         }
         List<Found> left = List.copyOf(unassigned.values());
@@ -148,8 +149,7 @@ final class Inheritance {
         if (held.stream().map(Stock::name).noneMatch(unreached::contains)) {
             return held;
         }
-        Set<String> tokens =
-                tokenBuffers(layout, Set.copyOf(lineage(layout, definition).stranded()));
+        Set<String> tokens = tokenBuffers(layout, Set.copyOf(stranded(layout, definition)));
         return held.stream().filter(stock -> !tokens.contains(stock.name())).toList();
     }
 
@@ -173,15 +173,26 @@ final class Inheritance {
     }
 
     /** Where no record was kept, whatever the connector cannot have made itself has come from a port that is gone. */
-    private static Lineage lineage(Layout layout, @Nullable Definition definition) {
+    private static List<String> stranded(Layout layout, @Nullable Definition definition) {
+        Lineage recorded = layout.lineage();
+        if (recorded != null) {
+            return recorded.stranded();
+        }
+        return definition == null ? List.of() : Succession.unfed(definition.connector(), definition.plan());
+    }
+
+    /** Where no record was kept, the items that a buffer has inherited may have come any way. */
+    private Lineage past(Layout layout, Definition definition, Succession succession) {
         Lineage recorded = layout.lineage();
         if (recorded != null) {
             return recorded;
         }
-        return definition == null
-                ? Lineage.NONE
-                : new Lineage(
-                        Succession.unfed(definition.connector(), definition.plan()), Map.of(), Map.of(), List.of());
+        Map<String, Long> inherited = succession.matches().stream()
+                .map(Match::before)
+                .filter(holder -> holder.kind() == End.Kind.POP && holder.initial() == 0)
+                .filter(holder -> stocks(holder).stream().anyMatch(stock -> stock.front() < 0))
+                .collect(Collectors.toMap(Holder::name, _ -> 0L, (first, _) -> first));
+        return new Lineage(stranded(layout, definition), inherited, Map.of(), List.of());
     }
 
     private void addTargets(Part part) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.cluster.shard.Orders;
@@ -106,6 +107,22 @@ final class Bequest {
     static Definition define(String treo, PlacementRule... rules) {
         Connector connector = Treo.compileText("main", Treo.libraryImports() + treo, Map.of());
         return new Definition(connector, List.of(rules), Planner.plan("c", 1, connector, List.of(rules), SHARDS));
+    }
+
+    /** As a release before 0.3 recorded it. */
+    static Layout withoutLineage(Definition definition) {
+        Layout known = Layouts.of(1, "", definition);
+        return new Layout(
+                1,
+                "",
+                known.size(),
+                known.parts(),
+                known.ports(),
+                known.closedPorts(),
+                known.fragments(),
+                known.buffers(),
+                null,
+                null);
     }
 
     /** The names of its buffers and cells. */

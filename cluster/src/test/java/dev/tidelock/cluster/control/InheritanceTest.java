@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.model.End;
 import dev.tidelock.model.PlacementRule;
 import java.time.Duration;
 import java.util.Collections;
@@ -103,6 +105,20 @@ class InheritanceTest {
             assertRefused(first.then(atX("-1"), last), "from before a change");
             assertRefused(first.then(atX("-1"), both).then(atX("-1"), last), "from before a change");
             assertThat(first.then(atX("2"), last).places()).containsOnlyKeys("2");
+        }
+    }
+
+    @Test
+    void norIfAnEarlierReleaseMadeTheFirstChange() {
+        String row = "main(in, out) { sync(in, x) fifo<9>(x, y) %s(y, out) }";
+        Definition before = Bequest.define(row.formatted("filter<\"value > 0\">"));
+        Definition after = Bequest.define(row.formatted("sync"));
+
+        for (long oldest : List.of(-1L, 0L)) {
+            var held = new Inheritance.Found(0, new Stock(End.Kind.POP, "x->y", 1, 1, oldest));
+
+            assertThat(new Inheritance(List.of(held), Bequest.withoutLineage(before), before, after).losses())
+                    .hasSize(oldest < 0 ? 1 : 0);
         }
     }
 

@@ -115,18 +115,7 @@ class TokensTest {
     @Test
     void aLayoutWithNoRecordOfThemStillTellsItemsFromTokens() {
         Definition closed = Bequest.define("main(out, p) { fifo1(old, out) fifofull<0>(s, p) }");
-        Layout known = Layouts.of(1, "", closed);
-        var unknown = new Layout(
-                1,
-                "",
-                known.size(),
-                known.parts(),
-                known.ports(),
-                known.closedPorts(),
-                known.fragments(),
-                known.buffers(),
-                null,
-                null);
+        Layout unknown = Bequest.withoutLineage(closed);
         var item = new Stock(End.Kind.POP, "old->out", 1, 1, 0);
         var token = new Stock(End.Kind.POP, "s->p", 1, 1, 0);
 
