@@ -11,7 +11,8 @@ as it did an empty one.
 It keeps its value, unless no put can reach it and it still has its initial one: then it takes the new one, and the difference says so.
 
 The property test found more in windows whose credits come back as items. A place that lost its token, or went, while the token was out left a credit too many.
-That is refused while items are held. The first rule looked for the remaining tokens only among the heirs, and seed 43 had them in new places.
+That is refused while items are held. The first rule looked for the remaining tokens only among the heirs, and seed 43 had them in new places. The first version of the test never
+chose a closed ring, since `Random` begins alike for small seeds. Once it did, seed 74 lost a token with a cell that had no heir and held its initial value.
 
 **Cost.** Where puts can reach, a token in a cell may be an item that looks like one. So a change that removes that cell, or its initial value, waits until it is empty.
 

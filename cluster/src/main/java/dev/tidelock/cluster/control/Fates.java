@@ -156,18 +156,17 @@ final class Fates {
                 .collect(Collectors.partitioningBy(match -> match.before().kind() == End.Kind.CELL));
         List<Match> buffers = byCell.getOrDefault(false, List.of());
         List<Match> cells = byCell.getOrDefault(true, List.of());
-        List<Holder> ring = places.stream()
-                .map(Match::before)
-                .filter(holder -> !holder.register() && !(approved && holder.kind() == End.Kind.CELL))
-                .toList();
+        List<Match> ring = approved
+                ? buffers
+                : places.stream().filter(match -> !match.before().register()).toList();
         if (ring.isEmpty()
-                || (!succession.isReseeded(circuit) && buffers.stream().allMatch(this::fits))
+                || (!succession.isReseeded(circuit) && ring.stream().allMatch(this::fits))
                 || places.stream().allMatch(match -> match.heir() == null && !Succession.isContested(match))) {
             buffers.stream().filter(match -> match.heir() != null).forEach(kept::add);
             cells.forEach(this::judgeCell);
             return false;
         }
-        restarts.add("the ring of tokens with " + name(ring.getFirst()) + " starts afresh");
+        restarts.add("the ring of tokens with " + name(ring.getFirst().before()) + " starts afresh");
         return places.stream().map(Match::before).anyMatch(holder -> contents(holder) != holder.initial())
                 || cells.stream().anyMatch(match -> count(match.before()) > 0);
     }
@@ -189,7 +188,8 @@ final class Fates {
     }
 
     private boolean fits(Match match) {
-        return count(match.before()) <= (match.heir() == null ? 0 : match.heir().capacity());
+        return contents(match.before())
+                <= (match.heir() == null ? 0 : match.heir().capacity());
     }
 
     private long count(Holder holder) {

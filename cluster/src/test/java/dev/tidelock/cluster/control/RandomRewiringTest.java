@@ -94,8 +94,8 @@ class RandomRewiringTest {
     /** Returns how many changes gave it another number of tokens. */
     private static int reseed(int seed) {
         Random random = new Random(seed);
-        String ring = RINGS.get(random.nextInt(RINGS.size()));
-        List<String> now = edited(edited(List.of(PLACES.get(1 + 2 * random.nextInt(2))), random), random);
+        String ring = RINGS.get(seed % RINGS.size());
+        List<String> now = edited(edited(List.of(PLACES.get(seed % 4 < 2 ? 1 : 3)), random), random);
         Career career = new Career(text(ring, now), random);
         int reseeded = 0;
         for (int round = 0; round < CHANGES; round++) {
