@@ -15,13 +15,11 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.MockUp;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.server.admin.AdminApi;
-import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.grpc.GrpcServer;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
-import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.treo.Treo;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,7 +28,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -73,7 +70,7 @@ final class Drill {
     private final Server self;
     private final Network network;
     private final AdminApi admin;
-    private final String token = UUID.randomUUID().toString();
+    private final OwnToken token = new OwnToken();
     private final List<Tidelock> connections = new ArrayList<>();
     private final AtomicInteger taken = new AtomicInteger();
 
@@ -93,7 +90,7 @@ final class Drill {
                         address,
                         null,
                         network,
-                        gatekeeper(),
+                        token.gatekeeper(),
                         new Ports(mockUp, metrics),
                         new Relief(mockUp, metrics),
                         new Audience(),
@@ -105,7 +102,7 @@ final class Drill {
                         mustStop,
                         ClusterOptions.of(
                                         HostAndPort.fromParts(host, door.port()).toString())
-                                .withToken(token));
+                                .withToken(token.text()));
             } finally {
                 connections.forEach(Tidelock::close);
             }
@@ -114,15 +111,6 @@ final class Drill {
             LOG.warn("Could not warm up: {}", e.toString());
         }
         return taken.get();
-    }
-
-    private Gatekeeper gatekeeper() {
-        return authorization -> {
-            if (!("Bearer " + token).equals(authorization)) {
-                throw Failure.UNAUTHENTICATED.because("this listener is not for clients");
-            }
-            return Gatekeeper.OPEN.admit(authorization);
-        };
     }
 
     private void practise(BooleanSupplier mustStop, ClusterOptions options) {

@@ -150,7 +150,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     public void restart(int server) {
         stop(server);
         try {
-            running.put(server, TidelockServer.start(configs.get(server)));
+            running.put(server, TidelockServer.start(configs.get(server), Member::start));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,6 +3,8 @@ package dev.tidelock.server;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.Server;
@@ -24,6 +26,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +37,7 @@ import org.slf4j.LoggerFactory;
 /** One running server: its share of the cluster, and the gRPC and HTTP doors to it. */
 public final class TidelockServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TidelockServer.class);
+    private static final Health WARMING_UP = new Health(false, "warming up");
 
     private final ServerConfig config;
     private final Member member;
@@ -60,10 +67,18 @@ public final class TidelockServer implements AutoCloseable {
      * @throws IOException if an address or the data folder cannot be used, likewise
      */
     public static TidelockServer start(ServerConfig config) throws IOException {
-        return start(config, Member::start);
+        return start(config, Member::start, HttpDrill::run);
     }
 
+    /** For servers that share a process, and so its compiled code. */
     static TidelockServer start(ServerConfig config, MemberFactory members) throws IOException {
+        return start(config, members, null);
+    }
+
+    /** @param warmUp runs the drill until it is told to stop. The server is not ready before it returns. */
+    static TidelockServer start(
+            ServerConfig config, MemberFactory members, @Nullable BiConsumer<HttpDrill, BooleanSupplier> warmUp)
+            throws IOException {
         Addresses addresses = Addresses.of(config);
         ServerCredentials credentials =
                 config.credentials() == null ? null : new ServerCredentials(config.credentials());
@@ -84,12 +99,17 @@ public final class TidelockServer implements AutoCloseable {
 
             var admin = new AdminApi(member.admin());
             listeners.register(admin::close);
-            var metrics = new Metrics(member::readings, () -> member.health().ready());
+            var cold = new AtomicBoolean(warmUp != null);
+            Supplier<Health> health = () -> {
+                Health now = member.health();
+                return now.ready() && cold.get() ? WARMING_UP : now;
+            };
+            var metrics = new Metrics(member::readings, () -> health.get().ready());
             var ports = new Ports(member, metrics);
             var relief = new Relief(member, metrics);
             var forwarder = new Forwarder(ports, member, network);
             var routes = new Routes(
-                    config.advertisedHost(), gatekeeper, network.liveness(), forwarder, admin, metrics, member::health);
+                    config.advertisedHost(), gatekeeper, network.liveness(), forwarder, admin, metrics, health);
             listeners.register(listen(
                     config.listen(),
                     () -> GrpcServer.start(
@@ -108,6 +128,20 @@ public final class TidelockServer implements AutoCloseable {
             listeners.register(network.liveness()::stop);
             Server self = member.self();
             member.onWarmUp(mustStop -> new Drill(self, network, admin).run(mustStop));
+            if (warmUp != null) {
+                var stopping = new AtomicBoolean();
+                Thread thread = Thread.ofPlatform()
+                        .daemon()
+                        .name("tidelock-drill")
+                        .start(() -> {
+                            warmUp.accept(new HttpDrill(self, network, admin), stopping::get);
+                            cold.set(false);
+                        });
+                listeners.register(() -> {
+                    stopping.set(true);
+                    Uninterruptibles.joinUninterruptibly(thread);
+                });
+            }
             LOG.info(
                     "Server {} at site {} listens on {} (gRPC) and {}",
                     self.id(),

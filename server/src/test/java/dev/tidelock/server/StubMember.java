@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +48,17 @@ final class StubMember implements Member, Directory {
     }
 
     static StubMember start(String id) throws IOException {
+        return start(id, null);
+    }
+
+    static StubMember start(String id, @Nullable BiConsumer<HttpDrill, BooleanSupplier> warmUp) throws IOException {
         List<String> free = FreeAddresses.onLoopback(2);
         ServerConfig config = ServerConfig.builder(id, Path.of("unused"))
                 .listen(free.get(0))
                 .http(free.get(1))
                 .build();
         var member = new StubMember(config);
-        member.server.complete(TidelockServer.start(config, (_, _) -> member));
+        member.server.complete(TidelockServer.start(config, (_, _) -> member, warmUp));
         return member;
     }
 

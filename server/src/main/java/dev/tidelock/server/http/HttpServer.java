@@ -34,8 +34,10 @@ public final class HttpServer implements Closeable {
     private static final int DECODED_REQUESTS = Integer.MAX_VALUE;
 
     private final ChannelGroup channels;
+    private final int port;
 
-    private HttpServer(ChannelGroup channels) {
+    private HttpServer(ChannelGroup channels, int port) {
+        this.port = port;
         this.channels = channels;
     }
 
@@ -83,7 +85,11 @@ public final class HttpServer implements Closeable {
             throw new IOException(bound.cause());
         }
         channels.add(bound.channel());
-        return new HttpServer(channels);
+        return new HttpServer(channels, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+    }
+
+    public int port() {
+        return port;
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.tidelock.server.security.Grants;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Has single requests answered by whichever server leads their port's shard. */
 public final class Forwarder {
@@ -26,10 +27,19 @@ public final class Forwarder {
     private final KnownGenerations generations = new KnownGenerations();
 
     public Forwarder(Ports ports, Member member, Network network) {
+        this(ports, member.self().id(), network, handler -> member.service("ports.v2", handler));
+    }
+
+    private Forwarder(Ports ports, String self, Network network, Function<Service.Handler, Service> services) {
         this.ports = ports;
         this.network = network;
-        self = member.self().id();
-        service = member.service("ports.v2", (_, request) -> serve(request));
+        this.self = self;
+        service = services.apply((_, request) -> serve(request));
+    }
+
+    /** One that takes every leader for another server, and serves what it forwards. */
+    public static Forwarder toItself(Ports ports, Network network) {
+        return new Forwarder(ports, "", network, handler -> (server, request, _) -> handler.handle(server, request));
     }
 
     /**

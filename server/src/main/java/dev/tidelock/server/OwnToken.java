@@ -1,0 +1,25 @@
+package dev.tidelock.server;
+
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.security.Gatekeeper;
+import java.util.UUID;
+
+/** Lets a server into a listener on which it practises, and nobody else. */
+record OwnToken(String text) {
+    OwnToken() {
+        this(UUID.randomUUID().toString());
+    }
+
+    String header() {
+        return "Bearer " + text;
+    }
+
+    Gatekeeper gatekeeper() {
+        return authorization -> {
+            if (!header().equals(authorization)) {
+                throw Failure.UNAUTHENTICATED.because("this listener is not for clients");
+            }
+            return Gatekeeper.OPEN.admit(authorization);
+        };
+    }
+}
