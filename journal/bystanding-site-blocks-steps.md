@@ -18,8 +18,12 @@ coordinator that the mended tree has put below it.
 
 **Cost.** None where the fragments form a tree. Where they form a cycle the tree is deeper: a ring of n is a path of n, and a step across the wire that closes it goes the long way.
 
-**What is left.** A higher fragment still decides a lower one's step while it claims, reserves or gathers its ends, and goes on doing so while its rounds follow each
-other without a break. If it is cut off then and cannot fail over, that step's clients wait for it. Other clients go on: see
+That was not enough. After one step of its own, a kept deciding a steady stream from b to c for ever, since its rounds held the ports without a break. It now leaves
+such ends alone for a moment after half a second (`Handback`), which pauses the stream once.
+
+**What is left.** A higher fragment still decides a lower one's steps while it claims, reserves or gathers their ends, and until it hands them back. It cannot simply refuse
+them: a step that looks the same may pass through its wires, and then nobody else sees it. If it is cut off then and cannot fail over, that step's clients wait for it. Other clients go on: see
 [doubt-blocks-other-clients](doubt-blocks-other-clients.md).
 
-**Test.** `DoubtTest.aShardThatAStepDoesNotTouchNeverHoldsItUp`. Three of its eight moments fail without the fix.
+**Test.** `DoubtTest.aShardThatAStepDoesNotTouchNeverHoldsItUp`. Three of its eight moments fail without the fix. `aShardThatHasHadItsOwnStepHandsTheOthersBack` fails without `Handback`.
+`aShardHandsTheOthersBackAtOnce` is expected to fail.

@@ -135,7 +135,7 @@ final class Gathering {
             long waitedNanos = nowTicket - lane.waitingSince();
             List<LiveEnd> ends = step(lane.end, view, nowTicket, patience);
             // A child that sees the whole step has had the first try.
-            if (ends.size() > 2 && (!isBehindOneChild(ends) || waitedNanos > 2 * attemptNanos)) {
+            if (ends.size() > 2 && (!Reservations.areBehindOneChild(ends) || waitedNanos > 2 * attemptNanos)) {
                 context.count(Counter.GATHERINGS);
                 attempt = new Attempt(lane, lane.position(), ends, nowTicket + attemptNanos);
                 pauses.put(
@@ -165,10 +165,5 @@ final class Gathering {
 
     private static long lastUse(LiveEnd end) {
         return Math.max(end.servedTicket, end instanceof MirrorEnd mirror ? mirror.busyTicket : 0);
-    }
-
-    private static boolean isBehindOneChild(List<LiveEnd> ends) {
-        int way = Reservations.wayTo(ends.getFirst().piece);
-        return ends.stream().allMatch(end -> !end.piece.isOwn() && Reservations.wayTo(end.piece) == way);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import com.google.common.collect.Lists;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
@@ -103,6 +104,9 @@ final class Planner {
             holds.add(Hold.partner(view.end(end), lane, round.steps, stepId));
         }
         coordinator.addStep(round, holds);
+        if (crossesCut) {
+            view.handback.noteStep(Lists.transform(holds, Hold::end));
+        }
         holds.clear();
     }
 

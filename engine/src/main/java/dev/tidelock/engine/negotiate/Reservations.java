@@ -161,8 +161,13 @@ final class Reservations {
         });
     }
 
+    static boolean areBehindOneChild(List<LiveEnd> ends) {
+        int way = wayTo(ends.getFirst().piece);
+        return ends.stream().allMatch(end -> !end.piece.isOwn() && wayTo(end.piece) == way);
+    }
+
     /** The child behind which it lies, or this shard. */
-    static int wayTo(Piece piece) {
+    private static int wayTo(Piece piece) {
         return piece.route.get(piece.isOwn() ? 0 : 1);
     }
 

@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class View implements Ends {
     final Automaton automaton;
     final Finder finder;
+    final Handback handback;
 
     private final Chain self;
     private final LiveEnd[] ends;
 
-    /** The ends that a {@link Gathering} keeps from all steps for now. */
+    /** The ends that a {@link Gathering} or a {@link Handback} keeps from all steps for now. */
     private final BitSet withheld = new BitSet();
 
     /** Null unless another thread has the automaton. */
@@ -37,6 +38,7 @@ final class View implements Ends {
         this.automaton =
                 Automaton.of(pieces.stream().map(piece -> piece.fragment).toList(), this);
         this.finder = new Finder(region, this);
+        this.handback = new Handback(region.context, this);
     }
 
     int size() {

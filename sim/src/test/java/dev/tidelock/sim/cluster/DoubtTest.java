@@ -2,7 +2,9 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +80,43 @@ class DoubtTest {
         cluster.run(3000, traffic);
 
         assertThat(reader.longestGapMillis(cutMillis)).isLessThan(1500);
+    }
+
+    @Test
+    void aShardThatHasHadItsOwnStepHandsTheOthersBack() {
+        assertThat(List.of(1000, 2000)).allMatch(DoubtTest::goesOnIfCutAfterItsStep);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aShardHandsTheOthersBackAtOnce() {
+        assertThatThrownBy(() -> assertThat(List.of(0, 50, 100, 200)).allMatch(DoubtTest::goesOnIfCutAfterItsStep))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static boolean goesOnIfCutAfterItsStep(int laterMillis) {
+        Lockstep cluster = new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
+        Service writer = cluster.open("pb");
+        Service reader = cluster.open("tc");
+        Service rival = cluster.open("ta");
+        Runnable traffic = () -> {
+            reader.keepOpen(500);
+            if (cluster.millis() % 2 == 0) {
+                writer.put(item(0));
+            }
+        };
+        cluster.spread(20);
+        cluster.run(500, traffic);
+        rival.take();
+        for (int waited = 0; rival.taken.isEmpty(); waited++) {
+            assertThat(waited).isLessThan(2000);
+            cluster.run(1, traffic);
+        }
+        cluster.run(laterMillis, traffic);
+        cluster.host(0).paused = true;
+        long cutMillis = cluster.millis();
+        cluster.run(3000, traffic);
+        return reader.longestGapMillis(cutMillis) < 1500;
     }
 
     private static void silenceOncePrepared(Lockstep cluster, int coordinator) {
