@@ -18,7 +18,7 @@ coordinator that the mended tree has put below it.
 
 **Cost.** None where the fragments form a tree. Where they form a cycle the tree is deeper: a ring of n is a path of n, and a step across the wire that closes it goes the long way.
 
-That was not enough. After one step of its own, a kept deciding a steady stream from b to c for ever, since its rounds held the ports without a break. It now leaves
+That was not enough, and the script still failed. a made claims for ends that both lay behind b, and after each race with b that it lost. It no longer does. And after one step of its own, a kept deciding a steady stream from b to c for ever, since its rounds held the ports without a break. It now leaves
 such ends alone for a moment after half a second (`Handback`), which pauses the stream once.
 
 **What is left.** A higher fragment still decides a lower one's steps while it claims, reserves or gathers their ends, and until it hands them back. It cannot simply refuse
@@ -26,4 +26,4 @@ them: a step that looks the same may pass through its wires, and then nobody els
 [doubt-blocks-other-clients](doubt-blocks-other-clients.md).
 
 **Test.** `DoubtTest.aShardThatAStepDoesNotTouchNeverHoldsItUp`. Three of its eight moments fail without the fix. `aShardThatHasHadItsOwnStepHandsTheOthersBack` fails without `Handback`.
-`aShardHandsTheOthersBackAtOnce` is expected to fail.
+`aShardThatKeepsHavingStepsDecidesNoOthers` is expected to fail.

@@ -315,12 +315,13 @@ public final class Coordinator {
     }
 
     private void fall(Round round) {
+        List<LiveEnd> ends = round.holds.stream().map(Hold::end).toList();
         round.holds.removeIf(hold -> hold.role() == Hold.Role.ROOM);
         round.holds.forEach(hold -> hold.end().broken = true);
         releaseFallen(round, region.own);
         if (!round.shares.isEmpty()) {
             fallen.put(round.id.number(), round);
-            topology.noteShortRound();
+            topology.noteShortRound(ends);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,6 @@ public interface Topology {
     /** Shards from the root of the region's tree to this one. */
     List<Integer> path();
 
-    /** A participant could not do all that it had offered. */
-    void noteShortRound();
+    /** A participant could not do all that it had offered, for steps at these ends. */
+    void noteShortRound(List<LiveEnd> ends);
 }

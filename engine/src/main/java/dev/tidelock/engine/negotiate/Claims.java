@@ -9,6 +9,7 @@ import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +118,10 @@ final class Claims {
     /** If there is no time to find out, a claim is tried. */
     private static boolean lacksBusyEnd(View view, int end, long ticket, Patience patience) {
         try {
-            return view.automaton.explain(end, patience).stream().anyMatch(obstacle -> isBusy(view, obstacle, ticket));
+            return view.automaton.explain(end, patience).stream()
+                    .filter(obstacle -> isBusy(view, obstacle, ticket))
+                    .anyMatch(obstacle ->
+                            !Reservations.areBehindOneChild(List.of(view.end(end), view.end(obstacle.end()))));
         } catch (Patience.RanOut _) {
             return true;
         }

@@ -134,8 +134,10 @@ final class Gathering {
         for (Lane lane : waiting) {
             long waitedNanos = nowTicket - lane.waitingSince();
             List<LiveEnd> ends = step(lane.end, view, nowTicket, patience);
-            // A child that sees the whole step has had the first try.
-            if (ends.size() > 2 && (!Reservations.areBehindOneChild(ends) || waitedNanos > 2 * attemptNanos)) {
+            long unusedNanos = fallingShort ? waitedNanos : Math.min(waitedNanos, nowTicket - lastUse(lane.end));
+            // A child that may see the whole step has the first try. Otherwise a lone partner is reserved anyway.
+            if (ends.size() > 1
+                    && (Reservations.areBehindOneChild(ends) ? unusedNanos > 2 * attemptNanos : ends.size() > 2)) {
                 context.count(Counter.GATHERINGS);
                 attempt = new Attempt(lane, lane.position(), ends, nowTicket + attemptNanos);
                 pauses.put(

@@ -54,9 +54,10 @@ final class Handback {
     private void leaveAlone(LiveEnd end, List<LiveEnd> step) {
         int index = end.viewIndex;
         view.withhold(index, true);
-        context.timers.after(VoteTiming.claimNanos(step.stream().map(used -> used.piece).toList()), () -> {
-            view.withhold(index, false);
-            end.region.schedule();
-        });
+        context.timers.after(
+                VoteTiming.claimNanos(step.stream().map(used -> used.piece).toList()), () -> {
+                    view.withhold(index, false);
+                    end.region.schedule();
+                });
     }
 }

@@ -90,8 +90,11 @@ public final class Negotiation {
         offers.report(lane);
     }
 
-    public void noteShortRound() {
-        claims.noteShortRound();
+    public void noteShortRound(List<LiveEnd> ends) {
+        // A race with a child for its own steps is one to lose.
+        if (!ends.isEmpty() && !Reservations.areBehindOneChild(ends)) {
+            claims.noteShortRound();
+        }
         gathering.noteShortRound();
     }
 

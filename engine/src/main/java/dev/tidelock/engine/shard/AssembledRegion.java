@@ -60,8 +60,8 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
-    public void noteShortRound() {
-        negotiation.noteShortRound();
+    public void noteShortRound(List<LiveEnd> ends) {
+        negotiation.noteShortRound(ends);
     }
 
     @Override

@@ -84,17 +84,19 @@ class DoubtTest {
 
     @Test
     void aShardThatHasHadItsOwnStepHandsTheOthersBack() {
-        assertThat(List.of(1000, 2000)).allMatch(DoubtTest::goesOnIfCutAfterItsStep);
+        assertThat(List.of(1000, 2000)).allMatch(millis -> goesOnIfCut(1000, millis));
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
-    void aShardHandsTheOthersBackAtOnce() {
-        assertThatThrownBy(() -> assertThat(List.of(0, 50, 100, 200)).allMatch(DoubtTest::goesOnIfCutAfterItsStep))
+    void aShardThatKeepsHavingStepsDecidesNoOthers() {
+        assertThatThrownBy(
+                        () -> assertThat(List.of(0, 20, 40, 60, 80, 100)).allMatch(millis -> goesOnIfCut(1000, millis)))
                 .isInstanceOf(AssertionError.class);
     }
 
-    private static boolean goesOnIfCutAfterItsStep(int laterMillis) {
+    /** Shard 0's reader takes items for a while, and the shard falls silent so much later. */
+    private static boolean goesOnIfCut(int sharedMillis, int laterMillis) {
         Lockstep cluster = new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
         Service writer = cluster.open("pb");
         Service reader = cluster.open("tc");
@@ -107,16 +109,16 @@ class DoubtTest {
         };
         cluster.spread(20);
         cluster.run(500, traffic);
-        rival.take();
-        for (int waited = 0; rival.taken.isEmpty(); waited++) {
-            assertThat(waited).isLessThan(2000);
-            cluster.run(1, traffic);
-        }
+        cluster.run(sharedMillis, () -> {
+            traffic.run();
+            rival.keepOpen(4);
+        });
         cluster.run(laterMillis, traffic);
         cluster.host(0).paused = true;
-        long cutMillis = cluster.millis();
-        cluster.run(3000, traffic);
-        return reader.longestGapMillis(cutMillis) < 1500;
+        cluster.run(100);
+        cluster.open("pb", "new").put(item(1));
+        cluster.run(2000, () -> reader.keepOpen(500));
+        return reader.taken.contains(item(1));
     }
 
     private static void silenceOncePrepared(Lockstep cluster, int coordinator) {
