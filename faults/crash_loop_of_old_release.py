@@ -2,7 +2,7 @@
 """A cluster that release 0.2.0 left in a crash loop starts on the same heaps, and its items can be taken.
 
 `--release` is the folder of that release, built. Its servers die of `--cause`, and again when they are started.
-`--pack FILE` also packs their folders, which is how the samples of CrashLoopTest were made.
+`--pack FILE` also packs their folders, which is how the sample of CrashLoopTest was made.
 """
 
 import os

@@ -270,7 +270,7 @@ def case() -> Verdict:
             c.put(f"{queue}/in", "neighbour", 1, "precious").check()
         running = [background(partial(load, c)) for load in loads]
         items = []
-        until(lambda: c.dead() or all(future.done() for future in running), 40 + 15 * len(loads))
+        until(lambda: c.dead() or all(future.done() for future in running), 55 + 2 * len(loads))
         died = c.dead()
         for load, future in zip(loads, running):
             say(f"{load.__name__}:", "cut short" if not future.done() else future.exception() or future.result())

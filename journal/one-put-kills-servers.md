@@ -20,8 +20,8 @@ its bytes at the shard that gets them.
 **Cost.** A part has 16 MiB in rounds at most. On a shard that is this full, a connector moves at most about 500 items a second from buffer to buffer. A ninth costly search of one
 connector on one shard waits for one of the eight. A step that needs more copies at once than the shard can hold waits until there is room.
 
-**Tests.** `MemoryTest`: the cases of `fanOfCopies`, and `manyCutRegions…`. `WireTest`. `FairTurnsTest`: `onlyAFewRegions…` and `anOutdatedStepKeeps…`. A folder that 0.2.0 left in the loop starts,
-and the neighbour's item is taken.
+**Tests.** `MemoryTest`: the cases of `fanOfCopies`, and `manyCutRegions…`. `WireTest`. `FairTurnsTest`: `onlyAFewRegions…` and `anOutdatedStepKeeps…`. `CrashLoopTest` starts on folders that 0.2.0 left in the loop,
+and takes their items. `faults/crash_loop_of_old_release.py` made them.
 
 **Wrong guesses.** With the first cause mended the simulator passed and the script still failed. Dropping outdated steps did not help either: it was
 the fresh ones that piled up. Buffers for dead letters at first counted as ways to a reader, so every branch seemed wanted. A plain second ceiling was rejected on paper, since the middle stage of a longer chain would fill it and lock the last.

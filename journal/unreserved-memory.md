@@ -22,3 +22,11 @@ need larger heaps to be deployed. A shard with very many tombstones forgets name
 **Wrong guess.** A limit on the shard's rounds alone left `rounds` as it was.
 
 **Not chosen.** Counting tombstones with clients would have turned new clients away for good, since nothing removes one.
+
+## Still open
+
+Each load passes alone, but a server dies when `cancels`, `rejections`, `idle_streams`, `waiting_puts`, `names` and `moves` run together, and when all do.
+No heap dump was taken, so the cause is not known. There are two suspects. The limits are separate fractions of the heap, whose sum can pass it.
+And rejections are counted only once they reach their stream, not while they wait for a commit or a network thread.
+
+These grow slowly and have no limit: the catalog's row for each name that was ever deployed, and its leader's note of each name that a call has mentioned in its term.
