@@ -62,7 +62,7 @@ final class Effects {
             Value value = step.value(use);
             bytes += value == null ? 0 : value.size();
         }
-        if (bytes <= Step.MOST_BYTES) {
+        if (bytes <= step.mostGivenBytes()) {
             return false;
         }
         Set<Value> given = Sets.newIdentityHashSet();
@@ -71,7 +71,7 @@ final class Effects {
                 .mapToObj(step::value)
                 .filter(Objects::nonNull)
                 .forEach(given::add);
-        return given.stream().mapToLong(Value::size).sum() > Step.MOST_BYTES;
+        return given.stream().mapToLong(Value::size).sum() > step.mostGivenBytes();
     }
 
     /** Turns a step that is too large into the refusal of one of its puts, or returns false if it has none. */
@@ -79,7 +79,8 @@ final class Effects {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
                 var failure = new Colouring.Failure(
-                        step.end(use), "its step would move over " + Step.MOST_BYTES + " bytes of different values");
+                        step.end(use), "its step would move over " + step.mostGivenBytes() + " bytes of different values"
+ + (step.mostGivenBytes() < Step.MOST_BYTES ? ", which is all that its servers' heaps allow" : ""));
                 flow.colouring.failure = failure;
                 return setAside(flow, failure, step);
             }

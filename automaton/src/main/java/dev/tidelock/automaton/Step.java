@@ -17,6 +17,16 @@ public final class Step {
     private final IntList partners = new IntList();
     private final IntList partnerChoices = new IntList();
     private @Nullable String refusal;
+    private long mostGivenBytes = MOST_BYTES;
+
+    /** Has later searches give less than {@link #MOST_BYTES} to ends, since no more would fit. */
+    public void limit(long bytes) {
+        mostGivenBytes = Math.min(bytes, MOST_BYTES);
+    }
+
+    long mostGivenBytes() {
+        return mostGivenBytes;
+    }
 
     /** How many ends the step uses. Each end is used at most once. */
     public int uses() {

@@ -76,6 +76,7 @@ final class Finder {
         snapshot = null;
         if (allowance.renew(view).covers(0) && !slow) {
             try {
+                step.limit(region.part.budget.stepBytes());
                 boolean found = view.automaton.next(step, allowance);
                 place.leave();
                 return found;
@@ -113,6 +114,7 @@ final class Finder {
         Host host = region.context.host;
         Snapshot seen = new Snapshot(view);
         Step next = step;
+        next.limit(region.part.budget.stepBytes());
         Aside<Found> started = new Aside<>(
                 patience -> {
                     long startNanos = host.nanos();

@@ -38,6 +38,7 @@ public final class Budget {
     private static final int LIMITS_INHERITED = 3;
 
     private static final int TOMBSTONE_BYTES = 48;
+    private static final long LEAST_STEP_BYTES = 4L * Limits.VALUE_BYTES;
 
     /** Room comes an item at a time, and is offered to all who wait once in this time. */
     private static final long WAKE_MILLIS = 5;
@@ -105,6 +106,11 @@ public final class Budget {
 
     public void limitRequests(long newLimitBytes) {
         requestLimitBytes = newLimitBytes;
+    }
+
+    /** What one step may add. It cannot be held back halfway, and is copied several times on its way to the disks. */
+    public long stepBytes() {
+        return Math.max(LEAST_STEP_BYTES, limitBytes / 2);
     }
 
     /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */
