@@ -79,8 +79,11 @@ final class Effects {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
                 var failure = new Colouring.Failure(
-                        step.end(use), "its step would move over " + step.mostGivenBytes() + " bytes of different values"
- + (step.mostGivenBytes() < Step.MOST_BYTES ? ", which is all that its servers' heaps allow" : ""));
+                        step.end(use),
+                        "its step would move over " + step.mostGivenBytes() + " bytes of different values"
+                                + (step.mostGivenBytes() < Step.MOST_BYTES
+                                        ? ", which is all that its servers' heaps allow"
+                                        : ""));
                 flow.colouring.failure = failure;
                 return setAside(flow, failure, step);
             }

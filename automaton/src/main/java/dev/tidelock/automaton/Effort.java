@@ -11,15 +11,40 @@ final class Effort {
     private static final int UNITS_WITHOUT_ROOM = 16_384;
     static final long NANOS_PER_UNIT = 30;
     private static final int BYTES_READ_PER_UNIT = 4;
+    private static final long RESULT_BYTES_WITHOUT_ROOM = 2 << 20;
 
     private Patience patience = Patience.ENDLESS;
     private long units;
     private int entered;
     private boolean hasRoom;
+    private boolean searching;
+    private boolean keepsMuch;
 
     void begin(Patience callers) {
         patience = callers;
         units = 0;
+    }
+
+    /** Begins a call of which many may run side by side. It needs its {@link #endSearch}. */
+    void beginSearch(Patience callers) {
+        begin(callers);
+        searching = true;
+    }
+
+    void endSearch() {
+        keep(0);
+        searching = false;
+    }
+
+    /** A search keeps so many bytes of results. While they are many, all its work counts as entered. */
+    void keep(long resultBytes) {
+        boolean much = searching && resultBytes > RESULT_BYTES_WITHOUT_ROOM;
+        if (much && !keepsMuch) {
+            entered++;
+        } else if (keepsMuch && !much) {
+            leave();
+        }
+        keepsMuch = much;
     }
 
     /** Begins work on parsed items. Calls may nest, and each needs its {@link #leave}. */

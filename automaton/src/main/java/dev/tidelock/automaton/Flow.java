@@ -177,6 +177,7 @@ final class Flow {
 
     Value apply(Expression expression, Value... arguments) throws ExpressionException {
         if (colouring.resultBytes <= Step.MOST_BYTES) {
+            effort.keep(colouring.resultBytes);
             Value result = expression.apply(effort, arguments);
             colouring.resultBytes += result.size();
             if (colouring.resultBytes <= Step.MOST_BYTES) {

@@ -69,7 +69,7 @@ final class SearchAutomaton implements Automaton {
     @Override
     public boolean next(Step step, Ends others, Patience patience) {
         seen.ends = others;
-        effort.begin(patience);
+        effort.beginSearch(patience);
         try {
             return find(step);
         } catch (Patience.RanOut ranOut) {
@@ -78,6 +78,7 @@ final class SearchAutomaton implements Automaton {
             wakeOrigins();
             throw ranOut;
         } finally {
+            effort.endSearch();
             ages.endDeferrals(changed);
             seen.ends = ends;
         }
