@@ -74,11 +74,33 @@ class EvaluationLimitsTest {
                 .isEmpty();
     }
 
+    @Test
+    void aSearchKeepsItsRoomWhileItKeepsLargeResults() throws ExpressionException {
+        List<String> dealings = new ArrayList<>();
+        Effort effort = new Effort();
+        effort.beginSearch(recording(dealings));
+        Value large = Value.json('"' + "x".repeat(500_000) + '"');
+
+        for (int result = 0; result < 3; result++) {
+            effort.keep(10 << 20);
+            var _ = Expressions.compile("value + ''", VALUE).apply(effort, large);
+        }
+        effort.endSearch();
+
+        assertThat(dealings).containsExactly("take", "ask", "return");
+    }
+
     /** What an evaluation does with its patience, without repeats. */
     private static List<String> dealings(String expression, Value item) throws ExpressionException {
         List<String> dealings = new ArrayList<>();
         Effort effort = new Effort();
-        effort.begin(new Patience() {
+        effort.begin(recording(dealings));
+        assertThat(Expressions.compile(expression, VALUE).holds(effort, item)).isTrue();
+        return dealings;
+    }
+
+    private static Patience recording(List<String> dealings) {
+        return new Patience() {
             @Override
             public boolean runsOut(long aheadNanos) {
                 if (dealings.isEmpty() || !dealings.getLast().equals("ask")) {
@@ -96,8 +118,6 @@ class EvaluationLimitsTest {
             public void returnRoom() {
                 dealings.add("return");
             }
-        });
-        assertThat(Expressions.compile(expression, VALUE).holds(effort, item)).isTrue();
-        return dealings;
+        };
     }
 }

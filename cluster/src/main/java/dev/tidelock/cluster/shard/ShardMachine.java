@@ -172,6 +172,7 @@ final class ShardMachine implements StateMachine {
         synchronized (this) {
             engine = state.lead(1, EngineHost.nowNanos());
         }
+        engine.attach(new BriefHost());
         var _ = engine.turn(EngineHost.nowNanos());
         // Even if no fragment here has an expression, those that it will be offered may.
         Expressions.warmUp();

@@ -433,6 +433,26 @@ class MemoryTest {
     }
 
     @Test
+    void aStepThatDoesNotFitItsShardRefusesAPutAndLeavesAStoredItemWaiting() {
+        String fan = "for i = 1..20 { transformer<\"value + ''\">(hub, m[i]) fifo1(m[i], out[i]) }";
+        Lockstep direct = new Lockstep("(hub, out[1..20]) { " + fan + " }", "");
+        Lockstep stored = new Lockstep("(in, out[1..20]) { fifo1(in, hub) " + fan + " }", "");
+        List.of(direct, stored)
+                .forEach(cluster -> cluster.host(0).engine.admin().limitStoredBytes(20 * MEBIBYTE));
+        Service writer = direct.open("hub");
+        Service reader = stored.open("out[1]");
+
+        writer.put(text(1_000_000));
+        writer.put(text(100_000));
+        stored.open("in").put(text(1_000_000));
+        reader.take();
+        stored.run(50);
+
+        assertThat(writer.hears()).containsExactly("1 refused", "2 completed");
+        assertThat(reader.completions()).isZero();
+    }
+
+    @Test
     void aStepThatWouldMoveTooMuchRefusesPutsUntilItFits() {
         Lockstep cluster = new Lockstep(
                 "(a[1..33], b[1..33]) { for i = 1..33 fifo1(a[i], b[i]) for i = 2..33 syncdrain(a[1], a[i]) }", "");

@@ -1,0 +1,19 @@
+# One put to 720 transformers killed the servers
+
+**Found by** an independent model tester of the clients and connectors (`faults/stored_item_fans_kill_servers.py`, `faults/transformed_copies_kill_servers.py`).
+
+**How it showed.** One acknowledged 1 MB item went to 12 buffers, each before 60 transformers. Servers of 512 MB died, and again at each start.
+
+**Causes.** There were three, and the script failed until the last was mended.
+
+1. A step could add 64 MiB to a shard whose whole share was 21 or 42 MiB.
+2. Eight searches took turns, each keeping its results. Only each single evaluation needed a room.
+3. A follower's warm-up ran a turn with no clock and no budget, and so made every step that was enabled.
+
+**Fix.** A step may add half of its shard's share. A search keeps its room while it has over 2 MiB of results. A warm-up drops what is too long for a turn.
+
+**Cost.** With heaps of under 1.5 GB, a step of under 64 MiB can be too large. Its put is refused, with the limit. A stored item waits for larger heaps, and `why` does not say so.
+
+**Set aside.** Lowering the limit on a step's results too. That fails the expression, and would send good items to `dead-letter` on small heaps.
+
+**Tests.** `MemoryTest.aStepThatDoesNotFitItsShardRefusesAPutAndLeavesAStoredItemWaiting` and `EvaluationLimitsTest.aSearchKeepsItsRoomWhileItKeepsLargeResults`. Only the script shows the third cause.
