@@ -71,7 +71,10 @@ final class Losses {
                         && holdings.fence(deployment.name()) <= catalog.version())
                 .map(Deployment::name)
                 .toList();
-        return lost.isEmpty() ? null : "an operator to undeploy " + names(lost) + ", whose state on this shard is lost";
+        return lost.isEmpty()
+                ? null
+                : "an operator to undeploy " + names(lost)
+                        + ", whose state on this shard is lost (with --force, if need be)";
     }
 
     static String waitingForOutOfStep(List<String> connectors) {
