@@ -6,5 +6,5 @@
   them.
 - **Fix.** [`Takers`](interrupted-take-loses-item.md) passes over refusals below `nextSeqAtOpen`, unless the session was opened with
   `startingAt`.
-- **Cost.** A round trip for each such refusal, if takes are made one at a time.
+- **Cost.** A round trip for each such refusal, which [was a bug of its own](reopened-reader-crawls.md).
 - **Test.** `test_the_refusals_of_an_earlier_session_reach_no_new_take` in the conformance suite.

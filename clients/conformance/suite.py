@@ -3,15 +3,18 @@
 import atexit
 import functools
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from typing import Any, TypeVar
 
+import grpc
 from cluster import Cluster
 from driver import DRIVERS, Driver, Json, Rejected
+from tidelock import _ports_pb2 as wire
 
 _Case = TypeVar("_Case", bound="Case")
-_LANES = 220
+_LANES = 224
 
 _running = ExitStack()
 atexit.register(_running.close)
@@ -49,6 +52,16 @@ class Case(unittest.TestCase):
     def setUp(self) -> None:
         self.cluster = shared_cluster()
         self.drivers = [self.cluster.connect(driver) for driver in _shared_drivers()]
+
+    def connect_to_stand_in(self, driver: Driver, serve: Callable[..., Iterator[wire.Response]]) -> None:
+        """`serve` plays the server's side of each stream."""
+        session = grpc.stream_stream_rpc_method_handler(serve, wire.Request.FromString, wire.Response.SerializeToString)
+        ports = grpc.method_handlers_generic_handler("tidelock.v1.Ports", {"Session": session})
+        server = grpc.server(ThreadPoolExecutor(), [ports])
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        self.addCleanup(server.stop, None)
+        self.cluster.connect(driver, cluster=f"127.0.0.1:{port}", authority="", token="")
 
     def rejects(self, pattern: str) -> Any:
         return self.assertRaisesRegex(Rejected, f"^{pattern}")

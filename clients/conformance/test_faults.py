@@ -35,6 +35,27 @@ class Faults(Case):
                     writer.put("b")
                 self.assertEqual(replacement.put("c")["outcome"], "completed")
 
+    def test_what_is_cancelled_before_it_reaches_a_leader_is_refused_though_it_could_fire(self) -> None:
+        lanes = []
+        for driver in self.drivers:
+            source, sink = self.cluster.new_queue()
+            lanes.append((driver.writer(source), driver.reader(sink)))
+            lanes[-1][0].put("before")
+        leader = self.cluster.leader()
+        with self.cluster.paused(*self.cluster.ports.keys() - {leader}), self.cluster.killed(leader):
+            for writer, reader in lanes:
+                writer.call("submit", values=[as_json("cancelled")] * 2)
+                writer.call("cancel")
+                reader.call("takes", count=2)
+                reader.call("cancel")
+                writer.call("submit", values=[as_json("after")])
+        for writer, reader in lanes:
+            with self.subTest(writer.driver.language):
+                self.assertEqual(field("outcome", writer.driver.call("outcomes")), ["refused"] * 4 + ["completed"])
+                taken = reader.call("consume", count=2)
+                self.assertEqual(field("value", taken), [as_json("before"), as_json("after")])
+        self.cluster.leader()
+
     def test_an_unknown_put_is_settled_by_repeating(self) -> None:
         lanes = []
         for driver in self.drivers:

@@ -1,7 +1,6 @@
 """A connection that a partition has left carrying nothing is replaced."""
 
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 from driver import Driver
@@ -33,15 +32,7 @@ class Redial(Case):
     @for_each_client
     def test_an_old_connection_that_greets_no_stream_is_replaced(self, driver: Driver) -> None:
         """A client counts in its own ticks. `close` gives up after half of those for which a silent stream is kept."""
-        session = grpc.stream_stream_rpc_method_handler(
-            StandIn().session, wire.Request.FromString, wire.Response.SerializeToString
-        )
-        ports = grpc.method_handlers_generic_handler("tidelock.v1.Ports", {"Session": session})
-        server = grpc.server(ThreadPoolExecutor(), [ports])
-        port = server.add_insecure_port("127.0.0.1:0")
-        server.start()
-        self.addCleanup(server.stop, None)
-        self.cluster.connect(driver, cluster=f"127.0.0.1:{port}", authority="", token="")
+        self.connect_to_stand_in(driver, StandIn().session)
         writer = driver.writer("a/in", client="crane")
         self.assertEqual(writer.put("a")["outcome"], "completed")
         writer.call("close")

@@ -111,7 +111,7 @@ export class Answers {
       return;
     }
     // The seq is still free, and the cluster would hold every later operation until someone used it. So each that was
-    // sent goes again with no time left, and fails when the cluster says that it has let go of it.
+    // sent goes again as cancelled, and fails when the cluster says that it has let go of it.
     const why = `no operation after seq ${operation.seq} happened, because of it: ${error.message}`;
     this.gapError = new TidelockError(error.code, why);
     this.#gapSeq = operation.seq;
@@ -120,7 +120,7 @@ export class Answers {
       if (later.firstSentAtMs === undefined) {
         this.#fail(later, this.gapError);
       } else {
-        later.expire(nowMs);
+        later.cancel(nowMs);
         this.#window.sendAgain(later);
       }
     }

@@ -123,12 +123,12 @@ export class Session implements Listener {
     this.#progressed();
   }
 
-  /** Each operation is left with no time, so the cancellation outlives a failover. */
+  /** Each operation is sent or repeated as cancelled, so the cancellation outlives a failover. */
   cancel(): void {
     const nowMs = performance.now();
     for (const operation of this.window.operations.values()) {
       if (operation.word !== undefined) continue;
-      operation.expire(nowMs);
+      operation.cancel(nowMs);
       this.#hasTimeouts = this.#cancelWanted = true;
     }
     this.#putters.cancel();

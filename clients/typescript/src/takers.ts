@@ -2,7 +2,7 @@ import type { Listener } from "./answers.js";
 import { TidelockError } from "./errors.js";
 import { Queue } from "./queue.js";
 import type { Taken, Unknown } from "./values.js";
-import { CANCELLED, type Call, Operation, type Window, type Word } from "./window.js";
+import { CANCELLED, type Call, GRACE_MS, Operation, type Window, type Word } from "./window.js";
 
 /**
  * Matches a reader's callers with its takes.
@@ -13,6 +13,8 @@ import { CANCELLED, type Call, Operation, type Window, type Word } from "./windo
 export class Takers implements Listener {
   /** A take below this is an earlier session's, whose refusal says nothing to this one's callers. */
   ownFrom = 0;
+  /** Whether such a refusal has come. Thousands may follow, so the rest is asked for in bulk. */
+  #skipping = false;
   readonly #window: Window;
   /** What came while nobody waited, in order of seq. */
   readonly #unclaimed = new Queue<Taken | TidelockError>();
@@ -66,6 +68,7 @@ export class Takers implements Listener {
       } else if (this.#window.room() > 0) {
         this.#relying.delete(call);
         this.start(call);
+        while (this.#skipping && this.#window.next < this.ownFrom && this.#window.room() > 0) this.start(undefined);
       } else {
         return;
       }
@@ -80,11 +83,14 @@ export class Takers implements Listener {
   /** Ends the waits that no take of their own will end. Returns whether a timeout is left. */
   expire(nowMs: number, noRoom: () => TidelockError): boolean {
     let timed = false;
+    const first = this.#relying.size > 0 ? this.#window.firstUnreported() : undefined;
+    // A kept outcome is on its way, and is awaited like a verdict.
+    const graceMs = first !== undefined && first.seq < this.ownFrom ? GRACE_MS : 0;
     for (const call of this.#relying) {
-      if (nowMs < call.deadlineMs) {
+      if (nowMs < call.deadlineMs + graceMs) {
         timed ||= call.deadlineMs !== Infinity;
       } else {
-        const take = this.spare() < 0 ? undefined : this.#window.firstUnreported();
+        const take = this.spare() < 0 ? undefined : first;
         const reason = "an earlier take is still waiting";
         this.#tell(call, take === undefined ? noRoom() : { outcome: "unknown", seq: take.seq, reason });
       }
@@ -106,7 +112,9 @@ export class Takers implements Listener {
     const failed = word instanceof TidelockError;
     if (failed ? starter === undefined : word.outcome === "completed") {
       this.#handOver(word as Taken | TidelockError);
-    } else if (starter !== undefined && this.#waiting.has(starter) && (failed || seq >= this.ownFrom)) {
+    } else if (!failed && seq < this.ownFrom) {
+      this.#skipping = true;
+    } else if (starter !== undefined && this.#waiting.has(starter)) {
       this.#tell(starter, word);
     }
     if (starter !== undefined && this.#waiting.has(starter)) this.#relying.add(starter);

@@ -3,7 +3,7 @@ import type { Outcome, Payload, Refused } from "./values.js";
 import type { Request } from "./wire.js";
 
 /** How long after its timeout an operation waits for the cluster's own verdict. */
-const GRACE_MS = 1_000;
+export const GRACE_MS = 1_000;
 
 /** With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB. */
 const MESSAGE_BYTES = 1 << 20;
@@ -42,6 +42,7 @@ export class Operation {
   /** How it settled. */
   word: Word | undefined;
   reported = false;
+  cancelled = false;
   deadlineMs: number;
   /** When the caller is told that the outcome is unknown: only once, and never if it gave no timeout. */
   giveUpAtMs: number;
@@ -54,8 +55,9 @@ export class Operation {
     this.giveUpAtMs = this.deadlineMs + GRACE_MS;
   }
 
-  /** Leaves it no time, so that every repeat of it is withdrawn too. */
-  expire(nowMs: number): void {
+  /** From now on it is sent only to be refused, and has no time left. */
+  cancel(nowMs: number): void {
+    this.cancelled = true;
     this.deadlineMs = Math.min(this.deadlineMs, nowMs);
     if (this.giveUpAtMs !== Infinity) this.giveUpAtMs = Math.min(this.giveUpAtMs, nowMs + GRACE_MS);
   }
@@ -162,6 +164,7 @@ export class Window {
     const leftMs = Math.max(0, Math.ceil(deadlineMs - nowMs));
     const run = {
       firstSeq: head.seq,
+      cancelled: head.cancelled,
       timeoutMs: leftMs === Infinity ? null : Math.min(MAX_TIMEOUT_MS, leftMs),
       waitedMs: Math.min(MAX_TIMEOUT_MS, Math.floor(nowMs - (head.firstSentAtMs ?? nowMs))),
     };
@@ -178,6 +181,7 @@ export class Window {
 
 function travelsWith(operation: Operation, head: Operation): boolean {
   return (
+    operation.cancelled === head.cancelled &&
     operation.value?.opaque === head.value?.opaque &&
     operation.deadlineMs >= head.deadlineMs - TIMEOUT_SLACK_MS &&
     operation.deadlineMs <= head.deadlineMs + TIMEOUT_SLACK_MS

@@ -95,7 +95,7 @@ class Answers:
             self._window.retract_newest()
             return
         # The seq is still free, and the cluster would hold every later operation until someone used it. So each that
-        # was sent goes again with no time left, and fails when the cluster says that it has let go of it.
+        # was sent goes again as cancelled, and fails when the cluster says that it has let go of it.
         why = f"no operation after seq {operation.seq} happened, because of it: {error}"
         self.gap_error, self._gap_seq = TidelockError(error.code, why), operation.seq
         for later in self._window.operations.values():
@@ -103,7 +103,7 @@ class Answers:
                 if later.first_sent_at is None:
                     self._fail(later, self.gap_error)
                 else:
-                    later.expire(now)
+                    later.cancel(now)
                     self._window.send_again(later)
 
     def _fail(self, operation: Operation, error: TidelockError) -> None:

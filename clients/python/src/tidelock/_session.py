@@ -135,12 +135,12 @@ class Session:
                 self.flush()
 
     def cancel(self) -> None:
-        """Each operation is left with no time, so the cancellation outlives a failover."""
+        """Each operation is sent or repeated as cancelled, so the cancellation outlives a failover."""
         with self.lock:
             now = time.monotonic()
             for operation in self.window.operations.values():
                 if operation.word is None:
-                    operation.expire(now)
+                    operation.cancel(now)
                     self._has_timeouts = self._cancel_wanted = True
             self.putters.cancel()
             self.takers.cancel()

@@ -8,7 +8,7 @@ from collections import OrderedDict
 
 from tidelock._errors import TidelockError
 from tidelock._values import Completed, Refused, Unknown
-from tidelock._window import CANCELLED, NEVER, Call, News, Operation, Window, Word
+from tidelock._window import CANCELLED, GRACE_SECONDS, NEVER, Call, News, Operation, Window, Word
 
 
 class Takers:
@@ -17,6 +17,8 @@ class Takers:
         self.unclaimed: OrderedDict[int, Completed | TidelockError] = OrderedDict()
         # A take below this is an earlier session's, whose refusal says nothing to this one's callers.
         self.own_from = 0
+        # Whether such a refusal has come. Thousands may follow, so the rest is asked for in bulk.
+        self._skipping = False
         self._window = window
         self._news = news
         self._waiting: OrderedDict[Call, None] = OrderedDict()
@@ -50,6 +52,8 @@ class Takers:
             elif self._window.room() > 0:
                 del self._relying[call]
                 self.start(call)
+                while self._skipping and self._window.next < self.own_from and self._window.room() > 0:
+                    self.start(None)
             else:
                 return
 
@@ -69,12 +73,15 @@ class Takers:
 
     def expire(self, now: float, no_room: TidelockError) -> bool:
         """Ends the waits that no take of their own will end. Returns whether a timeout is left."""
-        for call in [call for call in self._relying if now >= call.deadline]:
-            if self._takes < len(self._waiting):
-                self._tell(call, no_room)
-            else:
-                seq = next(seq for seq, take in self._window.operations.items() if not take.reported)
-                self._tell(call, Unknown(seq, "an earlier take is still waiting"))
+        overdue = [call for call in self._relying if now >= call.deadline]
+        takes = self._window.operations.values() if overdue else ()
+        seq = next((take.seq for take in takes if not take.reported), 0)
+        # A kept outcome is on its way, and is awaited like a verdict.
+        grace = GRACE_SECONDS if 0 < seq < self.own_from else 0
+        for call in overdue:
+            if now >= call.deadline + grace:
+                has_take = self._takes >= len(self._waiting)
+                self._tell(call, Unknown(seq, "an earlier take is still waiting") if has_take else no_room)
         return any(call.deadline != NEVER for call in self._relying)
 
     def fail_all(self, error: TidelockError) -> None:
@@ -90,9 +97,10 @@ class Takers:
         self._takes -= 1
         if isinstance(word, Completed) or (starter is None and isinstance(word, TidelockError)):
             self._hand_over(seq, word)
+        elif isinstance(word, Refused) and seq < self.own_from:
+            self._skipping = True
         elif starter is not None and starter in self._waiting:
-            if not (isinstance(word, Refused) and seq < self.own_from):
-                self._tell(starter, word)
+            self._tell(starter, word)
         if starter is not None and starter in self._waiting:
             self._relying[starter] = None
 

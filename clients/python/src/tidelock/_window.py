@@ -60,7 +60,9 @@ News = list[tuple[Promise, object, Call | None]]
 
 
 class Operation:
-    __slots__ = ("seq", "value", "call", "deadline", "give_up_at", "unsent", "first_sent_at", "word", "reported")
+    __slots__ = (
+        "seq", "value", "call", "deadline", "give_up_at", "unsent", "first_sent_at", "word", "reported", "cancelled",
+    )
 
     def __init__(self, value: Payload | None, call: Call | None) -> None:
         self.seq = 0
@@ -73,10 +75,11 @@ class Operation:
         self.first_sent_at: float | None = None
         # How it settled.
         self.word: Word | None = None
-        self.reported = False
+        self.reported = self.cancelled = False
 
-    def expire(self, now: float) -> None:
-        """Leaves it no time, so that every repeat of it is withdrawn too."""
+    def cancel(self, now: float) -> None:
+        """From now on it is sent only to be refused, and has no time left."""
+        self.cancelled = True
         self.deadline = min(self.deadline, now)
         if self.give_up_at != NEVER:
             self.give_up_at = min(self.give_up_at, now + GRACE_SECONDS)
@@ -158,6 +161,8 @@ class Window:
             operation = self.operations.get(seq)
             if operation is None or not operation.unsent or not earliest <= operation.deadline <= latest:
                 break
+            if operation.cancelled != head.cancelled:
+                break
             if operation.value is not None:
                 if operation.value.opaque != opaque:
                     break
@@ -176,6 +181,7 @@ class Window:
             run = request.puts.add(first_seq=head.seq, values=values, opaque=opaque)
         else:
             run = request.takes.add(first_seq=head.seq, count=seq - head.seq)
+        run.cancelled = head.cancelled
         run.waited_ms = min(_MAX_TIMEOUT_MILLIS, int(waited * 1000))
         if deadline != NEVER:
             # The cluster times each arrival afresh, so a repeat carries only what is left.

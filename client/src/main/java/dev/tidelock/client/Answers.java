@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the cluster's answers to a {@link Window}, and reports how each operation ends. Needs the session's lock. */
 final class Answers {
     /** How long after its timeout an operation waits for the cluster's own verdict. */
-    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Passes words on to the callers. */
     interface Listener {
@@ -129,14 +129,14 @@ final class Answers {
             return;
         }
         // The seq is still free, and the cluster would hold every later operation until someone used it. So each that
-        // was sent goes again with no time left, and fails when the cluster says that it has let go of it.
+        // was sent goes again as cancelled, and fails when the cluster says that it has let go of it.
         String why = "no operation after seq " + seq + " happened, because of it: " + error.getMessage();
         gap = new Failure(seq, new TidelockException(error.code(), why));
         for (long later = seq + 1; later < window.next(); later++) {
             Slot slot = window.slot(later);
             if (!slot.settled && !slot.everSent) {
                 fail(later, gap.error());
-            } else if (slot.expire(nowNanos)) {
+            } else if (slot.cancel(nowNanos)) {
                 window.sendAgain(later);
             }
         }

@@ -181,11 +181,11 @@ final class Session implements Link.Listener {
         }
     }
 
-    /** The mark on each operation lets the cancellation outlive a failover: it is repeated with no time left. */
+    /** The mark on each operation goes with it when it is sent or repeated, so the cancellation outlives a failover. */
     synchronized void cancel() {
         long nowNanos = System.nanoTime();
         for (long seq = window.first(); seq < window.next(); seq++) {
-            cancelWanted |= window.slot(seq).expire(nowNanos);
+            cancelWanted |= window.slot(seq).cancel(nowNanos);
         }
         takers.cancel();
         hasTimeouts = true;

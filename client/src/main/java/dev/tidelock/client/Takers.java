@@ -27,6 +27,8 @@ final class Takers implements Answers.Listener {
     private final NavigableMap<Long, Outcome.Completed> unclaimed = new TreeMap<>();
 
     private long ownFromSeq;
+    /** Whether an earlier session's refusal has come. Thousands may follow, so the rest is asked for in bulk. */
+    private boolean skipping;
 
     Takers(Window window, News news) {
         this.window = window;
@@ -94,12 +96,19 @@ final class Takers implements Answers.Listener {
                 tell(call, Session.CANCELLED);
             } else if (window.room() > 0) {
                 relying.remove(call);
-                takes.put(window.next(), call);
-                window.add(null, call);
+                start(call);
+                while (skipping && window.next() < ownFromSeq && window.room() > 0) {
+                    start(new Call(call.callback, null, false));
+                }
             } else {
                 return;
             }
         }
+    }
+
+    private void start(Call call) {
+        takes.put(window.next(), call);
+        window.add(null, call);
     }
 
     void cancel() {
@@ -112,10 +121,13 @@ final class Takers implements Answers.Listener {
         List<Call> timed = relying.stream()
                 .filter(call -> call.isTimed() && !call.toldUnknown)
                 .toList();
+        // A kept outcome is on its way, and is awaited like a verdict.
+        boolean catchingUp = !takes.isEmpty() && takes.keySet().iterator().next() < ownFromSeq;
+        long dueNanos = catchingUp ? nowNanos - Answers.GRACE_NANOS : nowNanos;
         for (Call call : timed) {
-            if (call.isOverdue(nowNanos) && takes.size() < waiting.size()) {
+            if (call.isOverdue(dueNanos) && takes.size() < waiting.size()) {
                 tell(call, new News.Failure(window.next(), Session.noRoom(port)));
-            } else if (call.isOverdue(nowNanos)) {
+            } else if (call.isOverdue(dueNanos)) {
                 long seq = takes.keySet().iterator().next();
                 tellUnknown(call, new Outcome.Unknown(seq, "an earlier take is still waiting"));
             }
@@ -142,7 +154,9 @@ final class Takers implements Answers.Listener {
         takes.remove(seq);
         if (word instanceof Outcome.Completed item) {
             handOver(item);
-        } else if (waiting.contains(starter) && !(word instanceof Outcome.Refused && seq < ownFromSeq)) {
+        } else if (word instanceof Outcome.Refused && seq < ownFromSeq) {
+            skipping = true;
+        } else if (waiting.contains(starter)) {
             tell(starter, word);
         }
         if (waiting.contains(starter)) {

@@ -42,6 +42,7 @@ final class Window {
         boolean unsent;
         boolean everSent;
         boolean repeated;
+        boolean cancelled;
         boolean inFlight;
         boolean settled;
         boolean toldUnknown;
@@ -52,8 +53,9 @@ final class Window {
             return timeoutNanos == NO_TIMEOUT ? Long.MIN_VALUE : nowNanos - submittedNanos - timeoutNanos;
         }
 
-        /** Leaves it no time, so that every repeat of it is withdrawn too. Returns whether it had any. */
-        boolean expire(long nowNanos) {
+        /** From now on it is sent only to be refused, and has no time left. Returns whether it had any. */
+        boolean cancel(long nowNanos) {
+            cancelled = true;
             if (settled || overdueNanos(nowNanos) >= 0) {
                 return false;
             }
@@ -145,6 +147,7 @@ final class Window {
         slot.everSent = false;
         slot.unsent = true;
         slot.repeated = false;
+        slot.cancelled = false;
         slot.settled = false;
         slot.toldUnknown = false;
         slot.released = false;
@@ -206,7 +209,10 @@ final class Window {
             for (; sendFrom < next && bytes < MESSAGE_BYTES; sendFrom++) {
                 Slot slot = slot(sendFrom);
                 long millis = remainingMillis(slot, nowNanos);
-                if (!slot.unsent || !alike(millis, headMillis) || isHeldBack(slot, nowNanos)) {
+                if (!slot.unsent
+                        || slot.cancelled != head.cancelled
+                        || !alike(millis, headMillis)
+                        || isHeldBack(slot, nowNanos)) {
                     break;
                 }
                 if (puts != null && slot.value != null) {
@@ -228,7 +234,7 @@ final class Window {
             int waitedMillis = head.repeated
                     ? Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(nowNanos - head.submittedNanos))
                     : 0;
-            addRun(request, puts, start, (int) (sendFrom - start), timeoutMillis, waitedMillis);
+            addRun(request, puts, start, (int) (sendFrom - start), timeoutMillis, waitedMillis, head.cancelled);
             count += (int) (sendFrom - start);
         }
         unsent -= count;
@@ -246,12 +252,13 @@ final class Window {
             long firstSeq,
             int count,
             long timeoutMillis,
-            int waitedMillis) {
+            int waitedMillis,
+            boolean cancelled) {
         if (puts != null) {
             if (timeoutMillis != NO_TIMEOUT) {
                 puts.setTimeoutMs((int) timeoutMillis);
             }
-            request.addPuts(puts.setFirstSeq(firstSeq).setWaitedMs(waitedMillis));
+            request.addPuts(puts.setFirstSeq(firstSeq).setWaitedMs(waitedMillis).setCancelled(cancelled));
             return;
         }
         Takes.Builder takes =
@@ -259,7 +266,7 @@ final class Window {
         if (timeoutMillis != NO_TIMEOUT) {
             takes.setTimeoutMs((int) timeoutMillis);
         }
-        request.addTakes(takes);
+        request.addTakes(takes.setCancelled(cancelled));
     }
 
     private static boolean alike(long millis, long otherMillis) {

@@ -9,6 +9,9 @@ import dev.tidelock.model.Value;
 public interface Session {
     long NO_TIMEOUT = Long.MAX_VALUE;
 
+    /** As a timeout: the operation is refused in its turn without being offered, unless a step has it already. */
+    long CANCELLED = -1;
+
     /** Says who is asking, before the first request. A saved request keeps the ticket of the last to ask for it. */
     void identify(long ticket);
 

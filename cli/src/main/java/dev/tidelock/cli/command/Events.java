@@ -62,6 +62,7 @@ final class Events implements Callback, AutoCloseable {
 
     private @Nullable CompletableFuture<?> closing;
     private volatile @Nullable Throwable closeFailure;
+    private CompletableFuture<Boolean> doneSaved = CompletableFuture.completedFuture(false);
     private boolean explained;
 
     Events(Tidelock cluster, PortSession session) {
@@ -123,6 +124,11 @@ final class Events implements Callback, AutoCloseable {
         return closeFailure;
     }
 
+    /** Call after the end. Unlike {@link #closeFailure}, this is also known of a reader's throwaway name that stays. */
+    synchronized boolean isDoneSaved() {
+        return doneSaved.join();
+    }
+
     /**
      * Runs {@code submit}, which starts {@code count} operations, unless the session is ending. Returns whether it did.
      * It must not wait for room.
@@ -174,6 +180,9 @@ final class Events implements Callback, AutoCloseable {
 
     private synchronized CompletableFuture<?> closeSession() {
         if (closing == null) {
+            if (session instanceof PortReader) {
+                doneSaved = session.saveDone().handle((_, error) -> error == null);
+            }
             closing = session.closeAsync().handle((_, error) -> {
                 closeFailure = error == null ? null : Throwables.getRootCause(error);
                 return queue.add(Optional.of(new Ended()));

@@ -204,7 +204,8 @@ final class TakeStream {
     private boolean noteWhatIsWritten() {
         Throwable failure = events.closeFailure();
         // Closing a throwaway name reports nothing, and only the printed command goes on with it.
-        boolean saved = failure == null && (options.client != null || !(setback instanceof Events.Unknown));
+        boolean goesOn = options.client == null && (unwritten > 0 || setback instanceof Events.Unknown);
+        boolean saved = failure == null && (!goesOn || events.isDoneSaved());
         try {
             if (writtenItems != null) {
                 writtenItems.conclude(saved);

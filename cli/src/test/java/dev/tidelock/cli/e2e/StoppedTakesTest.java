@@ -69,6 +69,29 @@ class StoppedTakesTest {
     }
 
     @Test
+    void anOutageAndThenAClosedPipeWithoutAName() throws IOException, InterruptedException {
+        List<String> items = IntStream.range(0, 39)
+                .mapToObj(number -> "[" + number + ",\"" + "x".repeat(30_000) + "\"]")
+                .toList();
+        cli.ok("deploy", "examples/queue.treo", "--name", "unnamed");
+        cli.pipe(String.join("\n", items), "put", "unnamed/in").exits(0);
+        Process take = cli.launch("take", "unnamed/out", "--count", items.size(), "--timeout", "30s");
+        List<String> written = new ArrayList<>();
+        try (var lines = take.inputReader(UTF_8)) {
+            // By then it has asked for all, so no take is left in doubt.
+            lines.lines().limit(28).forEach(written::add);
+            cluster.killAll();
+            lines.lines().limit(4).forEach(written::add);
+        }
+        String complaint = new String(take.getErrorStream().readAllBytes(), UTF_8);
+        cluster.restart();
+
+        String advice = complaint.substring(complaint.indexOf("collect unnamed/out"));
+        Object[] words = advice.lines().findFirst().orElseThrow().split(" ", -1);
+        assertThat(cli.ok(words).lines()).noneMatch(written::contains);
+    }
+
+    @Test
     void numberedTakesReleaseNothingAndCanBeRepeated() {
         fill("numbered");
         cli.ok("take", "numbered/out", "--client", "billing", "--seq", 1);

@@ -37,7 +37,7 @@ public final class ClientLane extends Lane {
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
-    /** Whether some requests wait behind one that has not arrived, and the client is there to send it. */
+    /** Whether some requests wait behind one that is cancelled or has not arrived, and the client is there. */
     private boolean interrupted;
 
     /** Whether requests wait only for the client to say done. */
@@ -104,7 +104,7 @@ public final class ClientLane extends Lane {
 
     @Override
     public long limit() {
-        return aside || kept.isOverLimit() ? position() : Math.max(waiting.gap(), position());
+        return aside || kept.isOverLimit() ? position() : Math.max(waiting.limit(), position());
     }
 
     @Override
@@ -143,6 +143,9 @@ public final class ClientLane extends Lane {
             durable.beforeAsking(seq);
         }
         waiting.add(session, seq, value);
+        if (timeoutNanos == Session.CANCELLED) {
+            waiting.cancel(session, seq);
+        }
         session.noteWaiting(seq);
         refresh();
         part.noteActivity();
@@ -150,7 +153,7 @@ public final class ClientLane extends Lane {
             port.onPut.run();
         }
         if (timeoutNanos != Session.NO_TIMEOUT) {
-            timeouts.start(session, waiting.own(seq), timeoutNanos);
+            timeouts.start(session, waiting.own(seq), Math.max(0, timeoutNanos));
         }
         if (durable != null) {
             durable.asked(seq, timeoutNanos);
@@ -247,6 +250,8 @@ public final class ClientLane extends Lane {
             drop(request.seq);
             refresh();
             forgetIfBlank();
+        } else if (waiting.raiseLimit()) {
+            refresh();
         }
         if (durable != null) {
             durable.changed(request.seq);
@@ -316,7 +321,8 @@ public final class ClientLane extends Lane {
 
     /** Tells the port whether it looks as if no request waited here, though one does or is about to. */
     private void reviewDoubts() {
-        if (interrupted != (waiting.count() > arrived() && !sessions.isEmpty())) {
+        long offerable = Math.max(0, waiting.limit() - position());
+        if (interrupted != (waiting.count() > offerable && !sessions.isEmpty())) {
             interrupted = !interrupted;
             port.gaps.count(interrupted);
         }

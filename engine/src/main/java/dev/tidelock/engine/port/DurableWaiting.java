@@ -177,10 +177,10 @@ final class DurableWaiting {
         });
     }
 
-    /** What the log should have of the request. Null if nobody asks for it, though a round may hold it. */
+    /** What the log should have of the request. Null if it is cancelled or nobody asks for it, though a round may hold it. */
     private Effect.@Nullable Terms terms(long seq) {
         Request request = lane.waiting.get(seq);
-        if (request == null || request.sessions().isEmpty()) {
+        if (request == null || request.sessions().isEmpty() || request.cancelledBy != null) {
             return null;
         }
         PortSession last = request.sessions().getLast();

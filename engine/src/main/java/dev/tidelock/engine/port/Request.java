@@ -28,6 +28,10 @@ final class Request {
 
     long expiredNanos;
 
+    /** The last to ask, if it has asked only for a refusal. */
+    @Nullable
+    PortSession cancelledBy;
+
     /** In the order in which they asked. */
     private List<PortSession> sessions = List.of();
 
@@ -64,6 +68,7 @@ final class Request {
     /** The session becomes the last to have asked, and the time starts afresh. */
     void add(PortSession session) {
         expired = false;
+        cancelledBy = null;
         if (sessions.contains(session)) {
             removeIf(session::equals);
         }
@@ -110,6 +115,9 @@ final class Request {
 
     void removeIf(Predicate<PortSession> gone) {
         sessions = sessions.stream().filter(gone.negate()).toList();
+        if (cancelledBy != null && gone.test(cancelledBy)) {
+            cancelledBy = null;
+        }
         for (int index = timeouts.size() - 1; index >= 0; index--) {
             if (gone.test(timeouts.get(index).session())) {
                 timeouts.remove(index).timer().cancel();
@@ -121,6 +129,7 @@ final class Request {
         timeouts.forEach(timeout -> timeout.timer().cancel());
         timeouts = List.of();
         sessions = List.of();
+        cancelledBy = null;
         value = null;
     }
 }

@@ -29,6 +29,7 @@ public final class Waiting {
     private final boolean saved;
     private Ring<Request> requests;
     private long gap;
+    private long limit;
     private int count;
     private int countedSlots;
 
@@ -37,11 +38,17 @@ public final class Waiting {
         this.saved = saved;
         this.requests = new Ring<>(firstSeq);
         this.gap = firstSeq;
+        this.limit = firstSeq;
     }
 
     /** The first seq that has not arrived. */
     long gap() {
         return gap;
+    }
+
+    /** The first seq that may not be offered: it has not arrived, or is cancelled. */
+    long limit() {
+        return limit;
     }
 
     /** How many requests are known, also beyond the gap. */
@@ -82,6 +89,22 @@ public final class Waiting {
         closeGap();
     }
 
+    /** The session, which has just asked, wants only a refusal. */
+    void cancel(PortSession session, long seq) {
+        own(seq).cancelledBy = session;
+        limit = Math.min(limit, seq);
+    }
+
+    /** Returns whether more may be offered, as the session that cancelled a request no longer asks for it. */
+    boolean raiseLimit() {
+        long before = limit;
+        limit = Math.max(limit, requests.start());
+        while (limit < gap && requests.at(limit).cancelledBy == null) {
+            limit++;
+        }
+        return limit > before;
+    }
+
     /** Notes an operation that a prepared round in the log holds. */
     void inherit(long seq, long fingerprint) {
         put(seq, new Request(seq, fingerprint));
@@ -115,6 +138,7 @@ public final class Waiting {
         release(requests.at(seq));
         requests.set(seq, null);
         gap = Math.min(gap, seq);
+        limit = Math.min(limit, seq);
         weighSlots();
     }
 
@@ -170,5 +194,6 @@ public final class Waiting {
         for (Request next = requests.get(gap); next != null && !next.sessions().isEmpty(); next = requests.get(gap)) {
             gap++;
         }
+        raiseLimit();
     }
 }

@@ -132,7 +132,7 @@ public final class Batch {
         }
         int next = 0;
         for (Puts run : request.getPutsList()) {
-            long timeoutNanos = timeoutNanos(run.hasTimeoutMs(), run.getTimeoutMs());
+            long timeoutNanos = timeoutNanos(run.getCancelled(), run.hasTimeoutMs(), run.getTimeoutMs());
             for (int i = 0; i < run.getValuesCount(); i++) {
                 Value value = values[next++];
                 if (value != null) {
@@ -142,7 +142,7 @@ public final class Batch {
             tellWait(session, run.getFirstSeq(), run.getWaitedMs());
         }
         for (Takes run : request.getTakesList()) {
-            long timeoutNanos = timeoutNanos(run.hasTimeoutMs(), run.getTimeoutMs());
+            long timeoutNanos = timeoutNanos(run.getCancelled(), run.hasTimeoutMs(), run.getTimeoutMs());
             for (int i = 0; i < run.getCount(); i++) {
                 session.take(run.getFirstSeq() + i, timeoutNanos);
             }
@@ -201,7 +201,10 @@ public final class Batch {
         }
     }
 
-    private static long timeoutNanos(boolean given, int millis) {
+    private static long timeoutNanos(boolean cancelled, boolean given, int millis) {
+        if (cancelled) {
+            return Session.CANCELLED;
+        }
         return given ? nanos(millis) : Session.NO_TIMEOUT;
     }
 

@@ -88,6 +88,55 @@ class OutcomesTest {
         assertThat(out.taken).containsExactly(ONE, TWO);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", CUT})
+    void aCancelledRequestIsRefusedInItsTurnUnlessItHasFired(String placement) {
+        Lockstep cluster = new Lockstep(PIPE, placement);
+        Service in = cluster.open("in");
+        Service out = cluster.open("out");
+        out.take();
+        out.take();
+        in.put(ONE);
+        assertThat(in.hears()).containsExactly("1 completed");
+
+        in.session.put(1, ONE, Session.CANCELLED);
+        in.session.put(2, ONE, Session.CANCELLED);
+        in.session.put(3, TWO, Session.NO_TIMEOUT);
+        assertThat(in.hears()).containsExactly("1 completed", "2 refused", "3 completed");
+        assertThat(out.taken).containsExactly(ONE, TWO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 out=1"})
+    void aCancelledRepeatEndsASavedTakeAndLossyWaitsForTheNext(String placement) {
+        Lockstep cluster = new Lockstep("(in, out) { lossy(in, out) }", placement);
+        cluster.open("out").take();
+        cluster.run(50);
+        cluster.elect(cluster.shardOf("out"));
+        Service in = cluster.open("in");
+        Service out = cluster.open("out");
+        cluster.run(500);
+
+        out.session.take(1, Session.CANCELLED);
+        out.session.take(2, Session.NO_TIMEOUT);
+        in.put(ONE);
+        cluster.run(200);
+        assertThat(out.hears()).containsExactly("1 refused", "2 completed");
+    }
+
+    @Test
+    void aCancelledRequestThatIsGivenUpLeavesAnotherSessionsToFire() {
+        Lockstep cluster = new Lockstep(PIPE, "");
+        Service patient = cluster.open("in");
+        Service other = cluster.open("in");
+        Service out = cluster.open("out");
+        patient.session.put(1, ONE, Session.NO_TIMEOUT);
+        other.session.put(1, ONE, Session.CANCELLED);
+        other.session.close();
+        out.take();
+        assertThat(patient.hears()).containsExactly("1 completed");
+    }
+
     @Test
     void aTimeoutRunsFromEachArrivalAndAClosedSessionStopsWaiting() {
         Lockstep cluster = new Lockstep(PIPE, "");
