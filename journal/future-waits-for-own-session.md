@@ -5,5 +5,6 @@
 - **Cause.** One sequential executor completed all of a session's futures, and the handler was running on it.
 - **Fix.** `saveDone` and `closeAsync` complete on the pool. A put's or take's future, or a stage of one, completes out of turn if a handler
   waits for it. A `ForkJoinPool` of one thread was considered, but its spare threads would have broken the order.
-- **Cost.** None. A wait for `allOf` needed [a second fix](handler-waits-for-all-of.md).
+- **Cost.** Still open: a handler that waits for `allOf` of its session's later futures, or for one through `thenCompose`, which the library
+  cannot see.
 - **Test.** `CallersTest.aHandlerMayWaitForItsOwnSession`.

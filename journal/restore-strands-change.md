@@ -6,9 +6,11 @@
 
 **Cause.** A replacement could only go forward. That needs the new definition, which the views do not have, and the items that were approved.
 
-**Fix.** The catalog asks the shards which new parts have started. If all have, it finishes. If none has, it lets the old connector run again. If only some have, neither is safe: it says so, and
-`undeploy --force` works. A move that has arrived no longer needs the definition either.
+**Fix.** The catalog asks the shards which new parts have started. If all have, it finishes. Otherwise it lets the old connector run again, since no new part fires before all are installed. A move that has arrived no longer needs the definition either.
 
-**Set aside.** Keeping new parts frozen until all are installed, which would end the third case. Every change would pause for longer.
+**Failed attempt.** At first each new part fired once it was installed, and a change of which only some had started could only be undeployed by force. Another independent model tester showed that
+this lost 60 items and said "dropped 0" (`faults/stranded_change_drops_unsaid.py`). That way out remains for a change that an earlier release began, and for a new part's shard that is put back.
+
+**Cost.** A change pauses its connector for two more commits.
 
 **Test.** `RestoreTest.aChangeWhoseDefinitionIsLostEndsWhereItsShardsAre` and `aChangeThatARestoredShardCannotMakeIsCalledOff`.

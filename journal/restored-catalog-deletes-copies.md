@@ -10,6 +10,8 @@
 
 **Cost.** One small file, `copies.json.gz`. A copy that is set aside takes disk until a catalog gives it back, or the operator deletes it.
 
+**A bug of the fix.** Such a copy kept its server from ever joining that shard again (`faults/set_aside_copy_bars_server.py`, by another independent model tester). It is now renamed when the server joins.
+
 **Set aside.** Asking whether the shard has a leader elsewhere. An old catalog can found an empty shard with the same number.
 
 **Test.** `TenuresTest`.

@@ -1,40 +1,24 @@
 package dev.tidelock.client;
 
-import com.google.common.collect.Iterables;
-import com.google.common.graph.Traverser;
 import com.google.common.util.concurrent.MoreExecutors;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a session's futures on the pool, one at a time and in order. A handler that waits for a later future would
  * wait for itself, so that future is completed out of turn.
- *
- * <p>A future is not told of a wait for a combination, as from {@code allOf}. So while answers queue, their handler's
- * thread is watched. If it waits for a future, those that it may have combined are completed.
  */
 final class Completions {
-    /** The answer whose handlers this thread is running, of any session. */
-    private static final ThreadLocal<@Nullable Answer> HANDLED = new ThreadLocal<>();
-
-    private static final Executor SOON = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Futures.POOL);
+    /** Whether this thread is running a handler, of any session. */
+    private static final ThreadLocal<Boolean> IN_HANDLER = ThreadLocal.withInitial(() -> false);
 
     private final Executor inOrder = MoreExecutors.newSequentialExecutor(Futures.POOL);
-
-    /** The first has its turn. */
-    private final Queue<Answer> due = new ConcurrentLinkedQueue<>();
-
-    private final AtomicBoolean watching = new AtomicBoolean();
 
     /** Learns what becomes of a future. */
     interface Fate {
@@ -51,44 +35,13 @@ final class Completions {
     /** The caller's side of {@code source}. */
     CompletableFuture<Outcome> of(CompletableFuture<Outcome> source, Fate fate) {
         Answer answer = new Answer(source, fate);
-        var unused = source.whenComplete((outcome, error) -> {
-            due.add(answer);
-            inOrder.execute(this::tellNext);
-            if (due.peek() != answer) {
-                watch();
-            }
-        });
+        var unused = source.whenCompleteAsync(answer::tell, inOrder);
         return answer;
-    }
-
-    private void tellNext() {
-        due.element().tellNow();
-        due.remove();
-    }
-
-    private void watch() {
-        if (!watching.getAndSet(true)) {
-            SOON.execute(this::unblock);
-        }
-    }
-
-    private void unblock() {
-        watching.set(false);
-        Answer first = due.peek();
-        if (first != null) {
-            if (first.handlerWaits()) {
-                due.stream().filter(Answer::mayBeAwaited).forEach(Answer::hurry);
-            }
-            watch();
-        }
     }
 
     /** An answer, or a stage that depends on one. */
     private static class Stage<T> extends CompletableFuture<T> {
         private final @Nullable Stage<?> parent;
-
-        /** The stages that were made from this one, until the answer comes. */
-        final Queue<Stage<?>> children = new ConcurrentLinkedQueue<>();
 
         Stage(@Nullable Stage<?> parent) {
             this.parent = parent;
@@ -102,19 +55,7 @@ final class Completions {
 
         @Override
         public <U> CompletableFuture<U> newIncompleteFuture() {
-            Stage<?> root = parent == null ? this : parent;
-            Stage<U> child = new Stage<>(root);
-            if (!root.isDone()) {
-                children.add(child);
-            }
-            return child;
-        }
-
-        /** Whether something depends on this or a later stage that was not made from it. */
-        boolean isCombined() {
-            return Iterables.any(
-                    Traverser.<Stage<?>>forTree(stage -> stage.children).breadthFirst(this),
-                    stage -> stage.getNumberOfDependents() > stage.children.size());
+            return new Stage<>(parent == null ? this : parent);
         }
 
         @Override
@@ -136,7 +77,7 @@ final class Completions {
         }
 
         private void beforeWaiting() {
-            if (!isDone() && HANDLED.get() != null) {
+            if (!isDone() && IN_HANDLER.get()) {
                 hurry();
             }
         }
@@ -147,11 +88,6 @@ final class Completions {
         private final Fate fate;
         private boolean decided;
 
-        /** The answer whose handler asked for this one, until this one has come. */
-        private volatile @Nullable Answer cause = HANDLED.get();
-
-        private volatile @Nullable Thread handler;
-
         Answer(CompletableFuture<Outcome> source, Fate fate) {
             super(null);
             this.source = source;
@@ -161,17 +97,6 @@ final class Completions {
         @Override
         void hurry() {
             var unused = source.whenCompleteAsync(this::tell, Futures.POOL);
-        }
-
-        boolean handlerWaits() {
-            Thread thread = handler;
-            return thread != null && LockSupport.getBlocker(thread) instanceof AsynchronousCompletionTask;
-        }
-
-        /** An answer with handlers of its own keeps its turn, unless a handler that still runs has asked for it. */
-        boolean mayBeAwaited() {
-            Answer asker = cause;
-            return !isDone() && (children.isEmpty() || (asker != null && asker.handler != null)) && isCombined();
         }
 
         @Override
@@ -202,19 +127,12 @@ final class Completions {
             return decided;
         }
 
-        void tellNow() {
-            var unused = source.whenComplete(this::tell);
-        }
-
-        private void tell(@Nullable Outcome outcome, @Nullable Throwable error) {
-            cause = null;
-            children.clear();
+        void tell(@Nullable Outcome outcome, @Nullable Throwable error) {
             if (!decide(() -> true)) {
                 return;
             }
             fate.hear(outcome);
-            HANDLED.set(this);
-            handler = Thread.currentThread();
+            IN_HANDLER.set(true);
             try {
                 if (error == null) {
                     super.complete(outcome);
@@ -222,8 +140,7 @@ final class Completions {
                     super.completeExceptionally(new CompletionException(error));
                 }
             } finally {
-                handler = null;
-                HANDLED.remove();
+                IN_HANDLER.set(false);
             }
         }
     }

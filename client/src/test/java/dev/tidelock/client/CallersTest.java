@@ -8,7 +8,6 @@ import dev.tidelock.client.fake.FakeCluster;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -89,42 +88,6 @@ class CallersTest extends ClientFixture {
         assertAllComplete(putAll(writer, items(1, 3)));
 
         assertThat(handled).succeedsWithin(30, TimeUnit.SECONDS).isEqualTo(2L);
-    }
-
-    @Test
-    void aHandlerMayWaitForACombinationOfLaterFutures() {
-        CompletableFuture<Outcome> first = reader.takeAsync();
-        CompletableFuture<Outcome> second = reader.takeAsync();
-        CompletableFuture<Long> handled = first.thenApply(taken -> {
-            CompletableFuture.allOf(second, reader.takeAsync().thenApply(Outcome::seq))
-                    .join();
-            return CompletableFuture.completedFuture(0)
-                    .thenCompose(zero -> reader.takeAsync())
-                    .join()
-                    .seq();
-        });
-
-        assertAllComplete(putAll(writer, items(1, 5)));
-
-        assertThat(handled).succeedsWithin(30, TimeUnit.SECONDS).isEqualTo(4L);
-    }
-
-    @Test
-    void aHandlerThatWaitsForSomethingElseKeepsItsTurn() {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        CompletableFuture<Void> elsewhere = new CompletableFuture<>();
-        CompletableFuture<Void> all = CompletableFuture.allOf(
-                reader.takeAsync().thenAccept(taken -> {
-                    elsewhere.join();
-                    handled.add(taken.seq());
-                }),
-                reader.takeAsync().thenAccept(taken -> handled.add(taken.seq())));
-
-        assertAllComplete(putAll(writer, items(1, 3)));
-        elsewhere.completeOnTimeout(null, 300, TimeUnit.MILLISECONDS).join();
-
-        assertThat(all).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(1L, 2L);
     }
 
     @Test

@@ -9,8 +9,8 @@ public interface Caller {
     /** Comes just before {@link #opened}, with the generation in which a later session would go on. */
     default void joined(long generation) {}
 
-    /** Ends a {@linkplain Opening#arrivedNanos single request} that did nothing, and needs this generation. */
-    default void askAgain(long generation) {}
+    /** Ends a {@linkplain Opening#arrivedNanos single request} that did nothing, and needs this generation. Its age left out its way here, so its sender must see that it came after {@code bornNanos}. */
+    default void askAgain(long generation, long bornNanos) {}
 
     /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */
     void opened(Operation operation, long nextSeq, long done);

@@ -96,6 +96,17 @@ class GenerationsTest {
     }
 
     @Test
+    void aSingleResumeMustShowWhatItFollows() {
+        Client replacement = open(new Opening(true, NEW));
+
+        assertThat(open(new Opening(true, OLD, OptionalLong.of(nowNanos))).state)
+                .isEqualTo("again " + NEW);
+        assertThat(replacement.state).isEqualTo("open");
+        assertThat(open(new Opening(true, OLD, OptionalLong.of(nowNanos), NEW)).state)
+                .isEqualTo("open");
+    }
+
+    @Test
     void aRequestFromBeforeAResumeStaysOutAfterAFailover() {
         long before = nowNanos;
         open(new Opening(true, NEW));
@@ -253,7 +264,7 @@ class GenerationsTest {
         }
 
         @Override
-        public void askAgain(long current) {
+        public void askAgain(long current, long bornNanos) {
             state = "again " + current;
         }
 

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 /** An HTTP request at a server that does not lead its port. */
 class ForwardingTest {
     private static final String PUT = "{'port': 'orders/in', 'client': 'c', 'seq': 1, 'value': 7}";
+    private static final long LONG_AGO = Long.MIN_VALUE;
+    private static final long JUST_NOW = Long.MAX_VALUE;
 
     private final StubMember entry = StubMember.start("entry");
     private final StubMember leader = StubMember.start("leader");
@@ -185,7 +187,7 @@ class ForwardingTest {
     @Test
     void aGenerationThatALeaderNamesServesTheNextRequest() throws Exception {
         var _ = putAtLeader();
-        leader.shard.answer(caller -> caller.askAgain(70));
+        leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
         expectPut(leader);
 
         var _ = putAtLeader();
@@ -197,7 +199,7 @@ class ForwardingTest {
     void aRequestThatMayHaveBeenAcceptedStaysInItsGeneration() throws Exception {
         CompletableFuture<Answer> answer = putAtLeader();
         while (leader.shard.lastOpening.generation() != 70) {
-            leader.shard.answer(caller -> caller.askAgain(70));
+            leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
             expectPut(leader);
         }
         entry.follow(successor);
@@ -205,10 +207,35 @@ class ForwardingTest {
         assertThat(successor.shard.lastOpening.generation()).isEqualTo(70);
         assertThat(successor.shard.lastOpening.arrivedNanos()).isPresent();
 
-        successor.shard.answer(caller -> caller.askAgain(50));
+        successor.shard.answer(caller -> caller.askAgain(50, JUST_NOW));
 
         assertThat(answer.join().field("outcome")).isEqualTo("unknown");
         assertThat(successor.shard.heard).isEmpty();
+    }
+
+    @Test
+    void aRequestThatWasSlowOnItsWayDoesNotJoinAGenerationThatIsNewer() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+        TimeUnit.MILLISECONDS.sleep(30);
+
+        leader.shard.answer(caller -> caller.askAgain(70, JUST_NOW));
+
+        assertThat(answer.join().field("outcome")).isEqualTo("unknown");
+        assertThat(leader.shard.heard).isEmpty();
+    }
+
+    @Test
+    void aRequestThatShowedAnOutdatedGenerationJoinsOneThatIsOlderThanItself() throws Exception {
+        var _ = putAtLeader();
+        leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
+        expectPut(leader);
+        entry.follow(successor);
+        expectPut(successor);
+
+        successor.shard.answer(caller -> caller.askAgain(50, LONG_AGO));
+
+        expectPut(successor);
+        assertThat(successor.shard.lastOpening.generation()).isEqualTo(50);
     }
 
     @Test

@@ -25,6 +25,7 @@ import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
@@ -32,6 +33,7 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -197,10 +199,17 @@ public final class AdminDesk implements ClusterAdmin {
     private <Q, R> R change(Method<Q, R> method, Q request, Duration patience) {
         AdminCall made = call.get();
         ByteString body = Codec.write(request);
+        var tries = new AtomicInteger();
+        Deadline deadline = Deadline.after(patience);
         R reply = leaderCalls.callAfresh(
                 Shard.CATALOG,
                 Changes.carrying(method),
-                () -> new Changes.Copy(made.id(), System.nanoTime() - made.arrivedNanos(), body),
+                () -> {
+                    Changes.Moment before = leaderCalls.call(Shard.CATALOG, Controller.NOW, true, deadline.left());
+                    long ageNanos = System.nanoTime() - made.arrivedNanos();
+                    return new Changes.Copy(
+                            made.id(), ageNanos, before.earlier(ageNanos), tries.incrementAndGet(), body);
+                },
                 patience);
         fresh();
         return reply;

@@ -155,6 +155,10 @@ final class Census {
         boolean led = leader(shard.id())
                 .map(copies::get)
                 .filter(leader -> !shard.copies().containsAll(leader.members()))
+                // If the catalog is the older, the member that it does not know has set its copy aside.
+                .filter(leader -> leader.members().stream()
+                        .filter(member -> !shard.copies().contains(member))
+                        .allMatch(member -> surveys.containsKey(member) && !copies.containsKey(member)))
                 .isPresent();
         return !led || shard.moving() || shard.id() == Shard.CATALOG
                 ? List.of()

@@ -38,7 +38,7 @@ public record Deployment(
         INSTALLING("installing"),
         RUNNING("running"),
         FREEZING("changing"),
-        /** Starts with all that the layout before held. */
+        /** Starts with all that the layout before held. Fires nothing. */
         REPLACING("changing"),
         /** Lets the new parts fire, and erases those before them. */
         RETIRING("running"),

@@ -17,7 +17,7 @@ final class Arrivals {
     /** Calls that ask the same so close together were made side by side, and may act in any order. */
     private static final long TOGETHER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A call's age leaves out its way to the leader. */
+    /** A call's time is known only to within a message's way. */
     private static final long ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** One call. What it asked is null if an earlier leader took it. */

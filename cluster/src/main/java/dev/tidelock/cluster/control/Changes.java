@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -31,8 +32,23 @@ import org.jspecify.annotations.Nullable;
 public final class Changes {
     private static final int MESSAGE_LENGTH = 500;
 
-    /** One try of a call, which reached the cluster so long ago. */
-    public record Copy(String id, long ageNanos, ByteString request) {}
+    /** So often a call is sent again in hope of a quicker way, when only its slow way leaves its order in doubt. */
+    private static final int MOST_TRIES = 6;
+
+    /** A time on the clock of one term's leader. */
+    public record Moment(long term, long nanos) {
+        public Moment earlier(long byNanos) {
+            return new Moment(term, nanos - byNanos);
+        }
+    }
+
+    /**
+     * One try of a call.
+     *
+     * @param ageNanos how long ago it reached the cluster, not counting its way to the leader
+     * @param earliest when it did at the earliest, however long that way was
+     */
+    public record Copy(String id, long ageNanos, Moment earliest, int tries, ByteString request) {}
 
     /** What a call changes, and the version of the catalog that last changed it. */
     record Subject(String label, ToLongFunction<Catalog> stamp) {
@@ -52,6 +68,7 @@ public final class Changes {
 
     private final Consumer<Consumer<Edit>> writer;
     private final LongUnaryOperator heardNanos;
+    private final long term = ThreadLocalRandom.current().nextLong();
     private final Map<String, CompletableFuture<Object>> running = new ConcurrentHashMap<>();
 
     /** It is used only within edits, which take turns. */
@@ -68,6 +85,10 @@ public final class Changes {
     /** The method by which copies of such a request travel. */
     public static <R> Method<Copy, R> carrying(Method<?, R> method) {
         return new Method<>(method.name(), Copy.class, method.reply());
+    }
+
+    Moment now() {
+        return new Moment(term, System.nanoTime());
     }
 
     /** Copies that come together share one run, so that none is left waiting for its turn when the call has ended. */
@@ -90,8 +111,10 @@ public final class Changes {
     }
 
     private Object run(Copy copy, Subject subject, Supplier<?> work) {
-        var admission =
-                new Admission(copy.id(), subject, Arrival.of(System.nanoTime() - copy.ageNanos(), copy.request()));
+        if (copy.earliest().term() != term) {
+            throw Waiting.unavailable("the catalog changed leader");
+        }
+        var admission = new Admission(copy, subject);
         writer.accept(admission::decide);
         if (admission.objection != null) {
             throw admission.objection;
@@ -137,13 +160,17 @@ public final class Changes {
         private final String id;
         private final Subject subject;
         private final Arrival arrival;
+        private final Arrival earliest;
+        private final boolean lastTry;
         private @Nullable ClusterException objection;
         private boolean mayHaveActed;
 
-        Admission(String id, Subject subject, Arrival arrival) {
-            this.id = id;
+        Admission(Copy copy, Subject subject) {
             this.subject = subject;
-            this.arrival = arrival;
+            id = copy.id();
+            arrival = Arrival.of(System.nanoTime() - copy.ageNanos(), copy.request());
+            earliest = new Arrival(copy.earliest().nanos(), arrival.request());
+            lastTry = copy.tries() >= MOST_TRIES;
         }
 
         void decide(Edit edit) {
@@ -158,8 +185,10 @@ public final class Changes {
                     .filter(call -> call.id().equals(id))
                     .findAny()
                     .orElse(null);
-            if (known == null && !history(edit).arrivals().hasLater(subject.label(), arrival)) {
+            if (known == null && !history(edit).arrivals().hasLater(subject.label(), earliest)) {
                 begin(edit, calls);
+            } else if (known == null && !lastTry && !history(edit).arrivals().hasLater(subject.label(), arrival)) {
+                objection = Waiting.unavailable("the call was too slow on its way to show that it is the latest");
             } else if (known == null) {
                 objection = overtaken("it was held up, and did nothing");
             } else if (known.refusal() != null) {

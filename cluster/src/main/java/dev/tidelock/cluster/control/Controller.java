@@ -65,6 +65,8 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Balance, Balance.Reply> BALANCE =
             new Method<>("balancer", Balance.class, Balance.Reply.class);
 
+    public static final Method<Boolean, Changes.Moment> NOW = new Method<>("now", Boolean.class, Changes.Moment.class);
+
     /** Asks for the catalog after a version. The answer waits for a commit, which a former leader cannot make. */
     static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
 
@@ -132,6 +134,7 @@ public final class Controller implements Copy.CatalogDuty {
             term.writer().confirm();
             return view.deltaSince(version);
         });
+        serve(NOW, (term, _) -> term.changes().now());
         serve(TOP, (term, _) -> term.balancing().top());
         serveChange(
                 BALANCE,
@@ -174,7 +177,13 @@ public final class Controller implements Copy.CatalogDuty {
             return deploys.run(
                     copy.request().size(),
                     () -> change.apply(
-                            term, new Changes.Copy(copy.id(), System.nanoTime() - arrivedNanos, copy.request())));
+                            term,
+                            new Changes.Copy(
+                                    copy.id(),
+                                    System.nanoTime() - arrivedNanos,
+                                    copy.earliest(),
+                                    copy.tries(),
+                                    copy.request())));
         };
     }
 

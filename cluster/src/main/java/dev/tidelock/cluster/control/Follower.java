@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,10 @@ public final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
     static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
+
+    /** How long a shard whose servers have just started waits for the catalog's. It must run without them too. */
+    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(3);
+
     private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(300);
     private static final Duration REFRESH_PATIENCE = Duration.ofMillis(900);
     private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(10);
@@ -166,7 +171,7 @@ public final class Follower {
                 newcomer,
                 view.confirmed(),
                 copies.fit(),
-                copies.stored(),
+                copies.held(),
                 copies.led(),
                 Release.VERSION);
     }
@@ -212,16 +217,24 @@ public final class Follower {
 
     /** See {@link dev.tidelock.cluster.shard.Copy.CatchUp}. */
     public void catchUp(List<String> servers, BooleanSupplier wanted, Runnable then) {
-        List<String> others = servers.stream()
-                .filter(server -> !server.equals(config.self().id()))
-                .toList();
+        String self = config.self().id();
+        Deadline patience = Deadline.after(CATALOG_PATIENCE);
         var _ = calls.background(() -> {
-            Duration timeout = REFRESH_TIMEOUT;
-            while (!others.isEmpty()
-                    && wanted.getAsBoolean()
-                    && !view.confirmed()
-                    && fetchFrom(others, timeout).isEmpty()) {
-                timeout = FETCH_TIMEOUT;
+            Set<String> heard = new HashSet<>(Set.of(self));
+            for (Duration timeout = REFRESH_TIMEOUT;
+                    wanted.getAsBoolean() && !view.confirmed();
+                    timeout = FETCH_TIMEOUT) {
+                List<String> catalog = view.get().copies(Shard.CATALOG);
+                heard.addAll(fetchFrom(
+                        Stream.concat(servers.stream(), catalog.stream())
+                                .distinct()
+                                .filter(server -> !heard.contains(server))
+                                .toList(),
+                        timeout));
+                boolean most = 2 * catalog.stream().filter(heard::contains).count() > catalog.size();
+                if (most || (patience.passed() && (heard.size() > 1 || servers.size() == 1))) {
+                    break;
+                }
                 Waiting.sleep(MIN_RETRY);
             }
             then.run();

@@ -165,17 +165,16 @@ final class Rollout {
      */
     private Deployment salvage(Deployment deployment, Layout coming, ClusterException cause) {
         Layout before = deployment.going();
-        List<Boolean> started = order(coming, Orders.LOOK).stream()
-                .map(held -> held.part() != null)
-                .toList();
-        if (!started.contains(false)) {
+        List<Orders.Held> parts = order(coming, Orders.LOOK);
+        if (parts.stream().allMatch(held -> held.part() != null)) {
             return new Deployment(name, Stage.RETIRING, coming, before);
         }
         if (deployment.stage() == Stage.INSTALLING) {
             refusal = cause;
             return new Deployment(name, Stage.ABANDONING, coming, before);
         }
-        if (started.contains(true)) {
+        // Earlier releases let each new part fire as soon as it was installed.
+        if (parts.stream().anyMatch(Orders.Held::runs)) {
             stranded = true;
             throw Waiting.unavailable("only some of its parts have changed, and " + cause.getMessage()
                     + ". Put back a later backup, or use `undeploy --force`");
@@ -339,12 +338,7 @@ final class Rollout {
             int shard = part.shard();
             // An install that can still be given up must not have fired, since its outcomes would go with it.
             var order = new Orders.Install(
-                    target(layout, shard),
-                    part,
-                    source.id(),
-                    inheritance.consignments(shard),
-                    inheritance.heirs(),
-                    !replacing);
+                    target(layout, shard), part, source.id(), inheritance.consignments(shard), inheritance.heirs());
             Duration patience = order.consignments().isEmpty() ? ORDER_PATIENCE : FILL_PATIENCE;
             String obstacle =
                     leaders.call(shard, Orders.INSTALL, order, patience).hindrance();

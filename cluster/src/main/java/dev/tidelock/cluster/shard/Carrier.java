@@ -79,7 +79,7 @@ final class Carrier {
         deliveries++;
         Delivery.Receipt receipt = orders.obey(order.target(), (admin, done) -> {
             admin.install(delivery, done::complete);
-            if (last && order.frozen()) {
+            if (last) {
                 admin.freeze(part.deployment(), true, () -> {});
             }
         });

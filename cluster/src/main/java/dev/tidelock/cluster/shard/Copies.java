@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
@@ -10,6 +11,9 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.net.Transport;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -42,6 +46,7 @@ public final class Copies {
 
     private final Fitness fitness;
     private final Tenures tenures;
+    private final DataFolder folder;
 
     public Copies(
             Transport transport,
@@ -56,6 +61,7 @@ public final class Copies {
         this.replication = replication;
         fitness = new Fitness(folder);
         tenures = new Tenures(self, folder);
+        this.folder = folder;
         this.context = new Copy.Context(
                 transport.loop(),
                 view,
@@ -116,7 +122,8 @@ public final class Copies {
     public List<CopyReport> reports() {
         Stream<CopyReport> stopped = failed.entrySet().stream()
                 .map(entry -> CopyReport.idle(entry.getKey(), entry.getValue().cause()));
-        return Stream.concat(running.values().stream().map(Copy::report), stopped)
+        Stream<CopyReport> kept = setAside.stream().map(shard -> CopyReport.idle(shard, "a later catalog"));
+        return Streams.concat(running.values().stream().map(Copy::report), stopped, kept)
                 .toList();
     }
 
@@ -130,6 +137,10 @@ public final class Copies {
      * other copy either, which the founders have then borne out.
      */
     void startAssigned(Catalog catalog, boolean confirmed) {
+        catalog.shards().stream()
+                .filter(shard ->
+                        setAside.contains(shard.id()) && shard.joiners().contains(self))
+                .forEach(shard -> makeWay(shard.id(), catalog));
         Shard own = catalog.shards().get(Shard.CATALOG);
         boolean recent = confirmed || (own != null && own.isOnlyOn(self));
         catalog.shards().stream()
@@ -137,6 +148,19 @@ public final class Copies {
                 // A member that has lost its disk must also hear from those that may have joined since.
                 .forEach(shard -> start(shard.id(), shard.copies().contains(self) ? shard.holders() : shard.copies()));
         tenures.review(catalog, confirmed, stored);
+    }
+
+    /** A copy that joins starts empty, since the one that was set aside may be of another history. */
+    private void makeWay(int shard, Catalog catalog) {
+        Path group = folder.groups().resolve(Copy.groupId(shard));
+        Path kept = group.resolveSibling(Copy.groupId(shard) + ".before-" + catalog.version());
+        try {
+            folder.disk().move(group, kept);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LOG.warn("Joining {} afresh. The copy that was set aside is now {}", Shard.label(shard), kept);
+        setAside.remove(shard);
     }
 
     void start(int shard, Collection<String> members) {

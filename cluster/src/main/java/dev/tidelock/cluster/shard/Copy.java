@@ -38,7 +38,7 @@ public final class Copy implements LocalCopy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    /** Takes later views from some servers, until one has answered or it is no longer wanted. It does not block. */
+    /** Takes later views from some servers and the catalog's, until enough have answered or it is no longer wanted. It does not block. */
     public interface CatchUp {
         void from(List<String> servers, BooleanSupplier wanted, Runnable then);
     }

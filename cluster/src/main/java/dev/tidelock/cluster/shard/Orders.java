@@ -27,13 +27,11 @@ public final class Orders {
     public record Consignment(int source, List<Move> moves) {}
 
     /**
-     * Brings a new part, which fetches its contents from the shards of the deployment {@code forebear}.
+     * Brings a new part, which fetches its contents from the shards of the deployment {@code forebear}, and then waits for {@link #THAW}.
      *
      * @param heirs how many new parts are fetching at once
-     * @param frozen whether it is to wait for {@link #THAW}
      */
-    public record Install(
-            Target target, Part part, long forebear, List<Consignment> consignments, int heirs, boolean frozen) {}
+    public record Install(Target target, Part part, long forebear, List<Consignment> consignments, int heirs) {}
 
     /** How far a part that is told to freeze had got. */
     public enum Drain {
@@ -55,7 +53,11 @@ public final class Orders {
     public record Installed(@Nullable String hindrance) {}
 
     /** The part of a deployment that runs on a shard or is frozen there, if one does. */
-    public record Held(@Nullable StoredPart part) {}
+    public record Held(@Nullable StoredPart part) {
+        public boolean runs() {
+            return part != null && part.state() == StoredPart.State.RUNNING;
+        }
+    }
 
     /** Asks, and keeps out all earlier orders, so that the answer stays true. */
     public static final Method<Target, Held> LOOK = new Method<>("look", Target.class, Held.class);

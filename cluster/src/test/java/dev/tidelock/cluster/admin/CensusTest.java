@@ -30,12 +30,23 @@ class CensusTest {
         assertThat(census(List.of("s0", "s1"), 100).laterThanLeader(SHARD)).isEmpty();
     }
 
+    @Test
+    void norIsAnyWhileTheMemberThatTheCatalogLacksHasKeptItsCopy() {
+        assertThat(census(OLD, 100, survey(false, List.of(), 0)).laterThanLeader(SHARD))
+                .isEmpty();
+    }
+
     private static Census census(List<String> leadersMembers, long thirdLogBytes) {
+        return census(leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of()));
+    }
+
+    private static Census census(List<String> leadersMembers, long thirdLogBytes, Queries.Survey dropped) {
         return new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)),
                 Map.of(
                         "s0", survey(true, leadersMembers, 100),
                         "s1", survey(false, leadersMembers, 100),
+                        "s2", dropped,
                         "s3", survey(false, NEW, thirdLogBytes)));
     }
 

@@ -72,6 +72,17 @@ class ChangesTest {
     }
 
     @Test
+    void aCallThatWasHeldOnItsWayToTheLeaderDoesNothing() {
+        Changes.Moment sent = changes.now().earlier(SECONDS.toNanos(1));
+        answer("repeat", "s0", this::act);
+
+        assertThat(answer(new Changes.Copy("held", 0, sent, 1, ByteString.EMPTY), "s0", this::act))
+                .isEqualTo("UNAVAILABLE");
+        assertThat(answer(new Changes.Copy("held", 0, sent, 99, ByteString.EMPTY), "s0", this::act))
+                .isEqualTo("UNCERTAIN");
+    }
+
+    @Test
     void aCallThatCameAfterTheLastOutlastsALongElection() {
         answer("first", "s0", this::act);
         heardNanos.replaceAll((_, nanos) -> nanos - HOURS.toNanos(2));
@@ -137,9 +148,13 @@ class ChangesTest {
     }
 
     private Object answer(String id, Duration age, String server, Supplier<String> work) {
+        long nanos = age.toNanos();
+        return answer(new Changes.Copy(id, nanos, changes.now().earlier(nanos), 1, ByteString.EMPTY), server, work);
+    }
+
+    private Object answer(Changes.Copy copy, String server, Supplier<String> work) {
         try {
-            return changes.answer(
-                    new Changes.Copy(id, age.toNanos(), ByteString.EMPTY), Changes.Subject.server(server), work);
+            return changes.answer(copy, Changes.Subject.server(server), work);
         } catch (ClusterException e) {
             return e.kind().name();
         }

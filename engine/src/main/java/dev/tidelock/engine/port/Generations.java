@@ -45,13 +45,18 @@ final class Generations {
         long shown = opening.generation();
         boolean single = opening.arrivedNanos().isPresent();
         long arrivedNanos = opening.arrivedNanos().orElse(Long.MAX_VALUE);
+        long bornNanos = current != FIRST_GENERATION
+                ? context.births.of(current)
+                : port.existingLane(client) == null ? lostNanos : Long.MIN_VALUE;
+        boolean vouched =
+                shown == current || (opening.resume() && (current == FIRST_GENERATION || opening.follows() == current));
         boolean stale;
         if (current == FIRST_GENERATION) {
-            stale = arrivedNanos < lostNanos && port.existingLane(client) == null;
-        } else if (shown == current) {
+            stale = arrivedNanos < bornNanos;
+        } else if (vouched) {
             stale = false;
         } else if (single) {
-            stale = arrivedNanos < context.births.of(current);
+            stale = arrivedNanos < bornNanos;
         } else {
             stale = !opening.resume() && shown != ANY_GENERATION;
         }
@@ -60,8 +65,8 @@ final class Generations {
             session.fail(erased ? Problem.FORGOTTEN : Problem.SUPERSEDED, reason(current));
             return false;
         }
-        if (single && !opening.resume() && shown != current) {
-            session.askAgain(current, current == FIRST_GENERATION);
+        if (single && !vouched) {
+            session.askAgain(current, bornNanos, current == FIRST_GENERATION);
             return false;
         }
         return true;

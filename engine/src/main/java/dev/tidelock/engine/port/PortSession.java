@@ -221,12 +221,12 @@ public final class PortSession implements Session {
     }
 
     /** Ends a session that has not opened. A generation that is not {@code saved} is told once it is. */
-    void askAgain(long generation, boolean saved) {
+    void askAgain(long generation, long bornNanos, boolean saved) {
         Caller listener = requireNonNull(caller);
         if (saved) {
-            context.closing.add(() -> listener.askAgain(generation));
+            context.closing.add(() -> listener.askAgain(generation, bornNanos));
         } else {
-            tell(_ -> listener.askAgain(generation));
+            tell(_ -> listener.askAgain(generation, bornNanos));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.server.ports;
 
+import com.google.common.math.LongMath;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Response;
@@ -10,6 +11,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
+import io.netty.util.concurrent.Ticker;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +81,16 @@ final class Answers implements Caller {
     }
 
     @Override
-    public void askAgain(long current) {
+    public void askAgain(long current, long bornNanos) {
+        long ageNanos =
+                Math.max(0, LongMath.saturatedSubtract(Ticker.systemTicker().nanoTime(), bornNanos));
         urgentResponse(0)
                 .setError(
                         Failure.SUPERSEDED
                                 .error("the client has resumed or been erased since the request was sent")
                                 .toBuilder()
-                                .setGeneration(current));
+                                .setGeneration(current)
+                                .setGenerationAgeNanos(ageNanos));
         failed = true;
     }
 

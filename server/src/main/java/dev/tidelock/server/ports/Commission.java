@@ -68,8 +68,20 @@ record Commission(PortClient client, Batch batch, long ticket, long arrivedNanos
     }
 
     Commission inGeneration(long generation) {
-        Open open =
-                batch.request().getOpen().toBuilder().setGeneration(generation).build();
+        return with(
+                batch.request().getOpen().toBuilder().setGeneration(generation).build());
+    }
+
+    /** It is known to have come after this generation began. */
+    Commission after(long generation) {
+        return client.resume()
+                ? with(batch.request().getOpen().toBuilder()
+                        .setFollows(generation)
+                        .build())
+                : inGeneration(generation);
+    }
+
+    private Commission with(Open open) {
         return new Commission(
                 PortClient.admit(open, client.grants()), batch.withOpen(open), ticket, arrivedNanos, withdraws);
     }

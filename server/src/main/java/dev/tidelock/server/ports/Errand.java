@@ -23,8 +23,11 @@ final class Errand {
     private static final long FIRST_PAUSE_MILLIS = 5;
     private static final long LONGEST_PAUSE_MILLIS = 100;
 
-    /** A leader judges a request by its age when it was sent. If the answer took longer than this, it is asked again. */
-    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A request that is sent at once after its resume can seem so much older, by the time that an answer takes to come. */
+    private static final long AGE_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** How often a generation is asked for in hope of a quicker answer. */
+    private static final int MOST_OFFERS = 8;
 
     private static final Duration WITHDRAWAL_PATIENCE = Duration.ofMillis(Integer.MAX_VALUE);
 
@@ -46,7 +49,7 @@ final class Errand {
     private int roomBytes = Asker.SMALL_ANSWER_BYTES;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
     private long sentNanos;
-    private long offeredGeneration;
+    private int offers;
     private boolean generationIsFixed;
     private boolean everSent;
     private boolean mayHaveHappened;
@@ -199,24 +202,26 @@ final class Errand {
         locate();
     }
 
-    /** A try that showed a generation may have been accepted, so the request belongs to that one from now on. */
+    /** A try that showed a generation may have been accepted, so the request can pass only to one that is surely older than itself. */
     private void noteUnanswered() {
         mayHaveHappened = true;
         generationIsFixed |= commission.client().generation() != Opening.ANY_GENERATION;
     }
 
+    /** The generation had its age at some time between the question and now. Only the later time proves anything. */
     private void askAgain(Error offer) {
         forwarder.generations().learn(commission.client(), offer.getGeneration());
-        if (generationIsFixed) {
-            failed(Failure.exception(offer));
-            return;
-        }
-        if (offer.getGeneration() == offeredGeneration || System.nanoTime() - sentNanos < PROMPT_NANOS) {
-            commission = commission.inGeneration(offer.getGeneration());
+        long ageNanos = System.nanoTime() - commission.arrivedNanos();
+        long mayBeNanos = sentNanos - commission.arrivedNanos();
+        if (ageNanos - (generationIsFixed ? 0 : AGE_ERROR_NANOS) <= offer.getGenerationAgeNanos()) {
+            commission = commission.after(offer.getGeneration());
             generationIsFixed = true;
+            locate();
+        } else if (mayBeNanos <= offer.getGenerationAgeNanos() && ++offers < MOST_OFFERS) {
+            locate();
+        } else {
+            result.completeExceptionally(Failure.UNAVAILABLE.because(offer.getMessage()));
         }
-        offeredGeneration = offer.getGeneration();
-        locate();
     }
 
     private void failed(ApiException error) {

@@ -57,10 +57,8 @@ public final class Forwarder {
         if (!batch.rejected().isEmpty()) {
             throw Failure.exception(batch.rejected().getFirst().getRejected());
         }
-        Commission commission = Commission.of(client, batch, receipt.arrivedNanos());
-        if (!client.resume()) {
-            commission = commission.inGeneration(generations.before(receipt, client));
-        }
+        Commission commission =
+                Commission.of(client, batch, receipt.arrivedNanos()).after(generations.before(receipt, client));
         var errand = new Errand(this, ports, commission, timeout, asker);
         CompletableFuture<Response> result = errand.start();
         var _ = result.whenComplete((_, _) -> {

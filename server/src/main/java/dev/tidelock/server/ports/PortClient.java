@@ -15,6 +15,7 @@ public record PortClient(
         String client,
         boolean resume,
         long generation,
+        long follows,
         Grants grants,
         boolean mayPut,
         boolean mayTake) {
@@ -51,6 +52,7 @@ public record PortClient(
                 open.getClient(),
                 open.getResume(),
                 open.getGeneration(),
+                open.getFollows(),
                 grants,
                 mayPut,
                 mayTake);

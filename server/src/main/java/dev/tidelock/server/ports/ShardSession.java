@@ -70,7 +70,8 @@ public final class ShardSession {
         var opening = new Opening(
                 client.resume(),
                 client.generation(),
-                arrivedNanos.stream().map(nanos -> nanos + offsetNanos).findAny());
+                arrivedNanos.stream().map(nanos -> nanos + offsetNanos).findAny(),
+                client.follows());
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(

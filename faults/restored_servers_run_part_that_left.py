@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""A part that has left a shard does not run again when all that shard's servers are put back (operations.md#backups).
+
+A cluster of three grows to six, so that s4's shard has its copies on s4, s5 and s6. They are backed up while it runs a
+queue, which then moves to s1's shard. That shard and the catalog each have at most one copy there. s4 to s6 lose their
+disks. The operator puts back their whole folders, and starts all servers, while a writer and a reader keep trying at
+s4. Each acknowledged item must be taken once. s4 to s6 start first, or with `--together` all at once, which makes it a
+race. `--control` puts back only their `groups/shard-N`.
+"""
+
+import signal
+import time
+
+from backups import SEEDS, BackedUp
+from cluster import QUEUE, Answer, Verdict, background, options, require, run, say, until
+
+OPTIONS = options(control=False, together=False, tries=1)
+ALL = range(6)
+LATER = [3, 4, 5]
+
+
+def case() -> Verdict:
+    with BackedUp(heap="256m") as cluster:
+
+        def launch(servers: list[int]) -> None:
+            for server in servers:
+                cluster.launch(server, SEEDS, "--machine", f"m{server}")
+
+        def insist(method: str, port: str, **more: object) -> Answer:
+            body = {"port": port, "client": "eager", "seq": 1, "timeoutMs": 20_000, **more}
+            for _ in range(6000):
+                if (answer := cluster.call(method, body, LATER[0])).ok:
+                    break
+                time.sleep(0.005)
+            return answer.check()
+
+        launch(SEEDS)
+        require(cluster.becomes_healthy(3), cluster.waits())
+        cluster.servers += cluster.servers
+        for server in reversed(LATER):
+            launch([server])
+            require(until(lambda: len(cluster.status()["servers"]) == 9 - server, 30), "it did not join")
+        require(cluster.becomes_healthy(6), cluster.waits())
+        cluster.deploy("q", QUEUE)
+        cluster.call("move", {"connector": "q", "to": "s4"}).check()
+        folder, holders = f"groups/shard-{cluster.fragment('q')['shard']}", set(cluster.fragment("q")["copies"])
+        for item in 1, 2, 3:
+            cluster.put("q/in", "w", item, item).check()
+        time.sleep(1)
+        cluster.back_up("backup")
+        require(cluster.becomes_healthy(6), cluster.waits())
+        cluster.call("move", {"connector": "q", "to": "s1"}).check()
+        others = [cluster.fragment("q")["copies"], cluster.status()["catalog"]["copies"]]
+        say(f"the old shard is on {sorted(holders)}; the new one and the catalog on {others}")
+        require(holders == {"s4", "s5", "s6"} and all(len(holders & set(each)) < 2 for each in others), "bad places")
+        require(cluster.take("q/out", "early", 1).value == 1, "the first item did not come")
+        cluster.stop_all()
+        cluster.back_up("end")
+        first = list(ALL) if OPTIONS.together else LATER
+        for attempt in range(1, OPTIONS.tries + 1):
+            for server in ALL:
+                cluster.put_back("end", server)
+            for server in LATER:
+                cluster.put_back("backup", server, folder if OPTIONS.control else "")
+            launch(first)
+            put, take = background(lambda: insist("put", "q/in", value=4)), background(lambda: insist("take", "q/out"))
+            until(put.done, 8)
+            launch([server for server in ALL if server not in first])
+            put.result()
+            taken = [1, take.result().value]
+            require(until(cluster.healthy, 30), cluster.waits())
+            taken += cluster.drain("q/out", patience=5)[0]
+            say(f"try {attempt}: items 1 to 4 were acknowledged, and {taken} taken")
+            if taken != [1, 2, 3, 4]:
+                return False, f"{4 - len(set(taken))} lost and {len(taken) - len(set(taken))} doubled, in try {attempt}"
+            cluster.stop_all(signal.SIGKILL)
+        return True, f"nothing lost or doubled in {OPTIONS.tries} tries"
+
+
+run(case)
