@@ -52,17 +52,18 @@ final class Effects {
                 }
             }
         }
-        return visible && fits && !isTooLarge(step);
+        return visible && fits && !isTooLarge(flow, step);
     }
 
     /** Whether the step gives more to its sinks and cells than a step may. A value that several get counts once. */
-    boolean isTooLarge(Step step) {
+    boolean isTooLarge(Flow flow, Step step) {
+        long mostBytes = mostBytes(flow, step);
         long bytes = 0;
         for (int use = 0; use < step.uses(); use++) {
             Value value = step.value(use);
             bytes += value == null ? 0 : value.size();
         }
-        if (bytes <= step.mostGivenBytes()) {
+        if (bytes <= mostBytes) {
             return false;
         }
         Set<Value> given = Sets.newIdentityHashSet();
@@ -71,7 +72,12 @@ final class Effects {
                 .mapToObj(step::value)
                 .filter(Objects::nonNull)
                 .forEach(given::add);
-        return given.stream().mapToLong(Value::size).sum() > step.mostGivenBytes();
+        return given.stream().mapToLong(Value::size).sum() > mostBytes;
+    }
+
+    /** Items that are only passed on take no more memory than they did. */
+    private static long mostBytes(Flow flow, Step step) {
+        return flow.colouring.resultBytes > step.mostGivenBytes() ? step.mostGivenBytes() : Step.MOST_BYTES;
     }
 
     /** Turns a step that is too large into the refusal of one of its puts, or returns false if it has none. */
@@ -80,8 +86,8 @@ final class Effects {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
                 var failure = new Colouring.Failure(
                         step.end(use),
-                        "its step would move over " + step.mostGivenBytes() + " bytes of different values"
-                                + (step.mostGivenBytes() < Step.MOST_BYTES
+                        "its step would move over " + mostBytes(flow, step) + " bytes of different values"
+                                + (mostBytes(flow, step) < Step.MOST_BYTES
                                         ? ", which is all that its servers' heaps allow"
                                         : ""));
                 flow.colouring.failure = failure;

@@ -11,7 +11,7 @@ final class Effort {
     private static final int UNITS_WITHOUT_ROOM = 16_384;
     static final long NANOS_PER_UNIT = 30;
     private static final int BYTES_READ_PER_UNIT = 4;
-    private static final long RESULT_BYTES_WITHOUT_ROOM = 2 << 20;
+    private static final long RESULT_BYTES_WITHOUT_SHELF = 2 << 20;
 
     private Patience patience = Patience.ENDLESS;
     private long units;
@@ -36,13 +36,18 @@ final class Effort {
         searching = false;
     }
 
-    /** A search keeps so many bytes of results. While they are many, all its work counts as entered. */
+    /** A search keeps so many bytes of results. While they are many, it needs a shelf. */
     void keep(long resultBytes) {
-        boolean much = searching && resultBytes > RESULT_BYTES_WITHOUT_ROOM;
+        boolean much = searching && resultBytes > RESULT_BYTES_WITHOUT_SHELF;
         if (much && !keepsMuch) {
-            entered++;
+            // Whoever has the shelf needs the room.
+            if (hasRoom) {
+                hasRoom = false;
+                patience.returnRoom();
+            }
+            patience.takeShelf();
         } else if (keepsMuch && !much) {
-            leave();
+            patience.returnShelf();
         }
         keepsMuch = much;
     }

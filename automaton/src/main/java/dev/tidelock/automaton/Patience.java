@@ -14,6 +14,12 @@ public interface Patience {
     /** Follows each {@link #takeRoom}, however the call ends. */
     default void returnRoom() {}
 
+    /** The call is about to keep many computed values, perhaps for long. It may have to wait for others, and has no room. */
+    default void takeShelf() {}
+
+    /** Follows each {@link #takeShelf}, however the call ends. */
+    default void returnShelf() {}
+
     /** Ends a call whose patience has run out. It is an error because the CEL library absorbs exceptions. */
     final class RanOut extends Error {
         private static final long serialVersionUID = 1;

@@ -249,7 +249,7 @@ final class SearchAutomaton implements Automaton {
             return effects.setAside(search.flow, failure, step);
         }
         return effects.describe(search.flow, step)
-                || (effects.isTooLarge(step) && effects.refuseAsTooLarge(search.flow, step));
+                || (effects.isTooLarge(search.flow, step) && effects.refuseAsTooLarge(search.flow, step));
     }
 
     private void addReasons(Judge verdict, Step step) {

@@ -19,7 +19,7 @@ public final class Step {
     private @Nullable String refusal;
     private long mostGivenBytes = MOST_BYTES;
 
-    /** Has later searches give less than {@link #MOST_BYTES} to ends, since no more would fit. */
+    /** Has later searches give ends less than {@link #MOST_BYTES} of computed values, since no more would fit. */
     public void limit(long bytes) {
         mostGivenBytes = Math.min(bytes, MOST_BYTES);
     }

@@ -75,19 +75,19 @@ class EvaluationLimitsTest {
     }
 
     @Test
-    void aSearchKeepsItsRoomWhileItKeepsLargeResults() throws ExpressionException {
+    void aSearchWithLargeResultsKeepsAShelfButNoRoom() throws ExpressionException {
         List<String> dealings = new ArrayList<>();
         Effort effort = new Effort();
         effort.beginSearch(recording(dealings));
         Value large = Value.json('"' + "x".repeat(500_000) + '"');
 
-        for (int result = 0; result < 3; result++) {
+        for (int result = 0; result < 2; result++) {
             effort.keep(10 << 20);
             var _ = Expressions.compile("value + ''", VALUE).apply(effort, large);
         }
         effort.endSearch();
 
-        assertThat(dealings).containsExactly("take", "ask", "return");
+        assertThat(dealings).containsExactly("shelve", "take", "ask", "return", "take", "ask", "return", "clear");
     }
 
     /** What an evaluation does with its patience, without repeats. */
@@ -117,6 +117,16 @@ class EvaluationLimitsTest {
             @Override
             public void returnRoom() {
                 dealings.add("return");
+            }
+
+            @Override
+            public void takeShelf() {
+                dealings.add("shelve");
+            }
+
+            @Override
+            public void returnShelf() {
+                dealings.add("clear");
             }
         };
     }

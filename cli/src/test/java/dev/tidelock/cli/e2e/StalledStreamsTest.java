@@ -110,6 +110,7 @@ class StalledStreamsTest {
                         .build())
                 .toList();
         stallAll("channel/in", puts);
+        assertThatTheServerServes();
         // The end of a stream is heard only after its heartbeats.
         stalled.forEach(call -> call.request(Integer.MAX_VALUE));
         await().atMost(Cli.PATIENCE)

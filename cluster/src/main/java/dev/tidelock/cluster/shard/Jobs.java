@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Runs one engine's long jobs beside the loop. All engines' jobs share half of the cores, and the rooms for large
- * evaluations that the heap affords. A deployment gets one of each at most.
+ * evaluations and the shelves for their results that the heap affords. A deployment gets one of each at most.
  */
 final class Jobs {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -26,6 +26,7 @@ final class Jobs {
     private static final Semaphore CORES =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
     private static final Semaphore ROOMS = new Semaphore(ROOM_COUNT, true);
+    private static final Semaphore SHELVES = new Semaphore(ROOM_COUNT, true);
     private static final ThreadFactory THREADS =
             Thread.ofVirtual().name("engine-job").factory();
 
@@ -83,6 +84,7 @@ final class Jobs {
     private static final class Shares {
         final Share core = new Share(CORES);
         final Share room = new Share(ROOMS);
+        final Share shelf = new Share(SHELVES);
     }
 
     /** One job's time on a core. */
@@ -121,6 +123,18 @@ final class Jobs {
         @Override
         public void returnRoom() {
             shares.room.giveBack();
+        }
+
+        @Override
+        public void takeShelf() {
+            end();
+            shares.shelf.take();
+            begin();
+        }
+
+        @Override
+        public void returnShelf() {
+            shares.shelf.giveBack();
         }
 
         void end() {

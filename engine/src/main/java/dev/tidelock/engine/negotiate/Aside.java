@@ -46,6 +46,16 @@ final class Aside<T> implements Host.Job {
                 public void returnRoom() {
                     hosts.returnRoom();
                 }
+
+                @Override
+                public void takeShelf() {
+                    hosts.takeShelf();
+                }
+
+                @Override
+                public void returnShelf() {
+                    hosts.returnShelf();
+                }
             });
         } catch (Patience.RanOut _) {
             result = null;

@@ -453,6 +453,21 @@ class MemoryTest {
     }
 
     @Test
+    void aStepThatOnlyPassesItemsOnIsNotBoundByItsShardsMemory() {
+        Lockstep cluster = new Lockstep(
+                "(a[1..6], b[1..6]) { for i = 1..6 { fifo1(a[i], m[i]) sync(m[i], b[i]) } for i = 2..6 syncdrain(m[1], m[i]) }",
+                "");
+        cluster.host(0).engine.admin().limitStoredBytes(20 * MEBIBYTE);
+        each(6, index -> cluster.open("a[" + index + "]")).forEach(writer -> writer.put(bytes(Limits.VALUE_BYTES)));
+        List<Service> readers = each(6, index -> cluster.open("b[" + index + "]"));
+
+        readers.forEach(Service::take);
+        cluster.run(50);
+
+        assertThat(completions(readers)).isEqualTo(6);
+    }
+
+    @Test
     void aStepThatWouldMoveTooMuchRefusesPutsUntilItFits() {
         Lockstep cluster = new Lockstep(
                 "(a[1..33], b[1..33]) { for i = 1..33 fifo1(a[i], b[i]) for i = 2..33 syncdrain(a[1], a[i]) }", "");
