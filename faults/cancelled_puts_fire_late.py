@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """C4: "`cancel()` has all waiting operations refused". A writer at another port is blocked, and has used up the
 server's memory for unanswered puts. A service starts 250 puts of 100 KB at a port where nobody takes, and cancels.
-A reader comes 4 s later, and must get nothing. With `--control` no other writer is blocked."""
+A reader comes 4 s later, and must get nothing. With `--control` no other writer is blocked.
+With `--answers`, every put must also have been told by then."""
 
 import time
 
@@ -40,7 +41,7 @@ asyncio.run(main())""",
 
 
 def case() -> Verdict:
-    args = options(control=False, language=("python", "java"), heap="512m", seconds=4)
+    args = options(control=False, answers=False, language=("python", "java"), heap="512m", seconds=4)
     with Cluster(heap=args.heap) as c:
         c.deploy("meet", "(in, out, in2, out2) { sync(in, out) sync(in2, out2) }", c.site_of(0))
         hog = Stream(connect(c.servers[c.leader("meet")].address), "meet/in2", "hog")
@@ -57,6 +58,8 @@ def case() -> Verdict:
         told = hear(service).split()
         say(f"told {({word: told.count(word) for word in told})}, delivered {delivered[:20]}")
         hog.close()
+    if args.answers and "waiting" in told:
+        return False, f"{told.count('waiting')} cancelled puts still wait"
     return not delivered, f"{len(delivered)} cancelled puts happened over {args.seconds} s later"
 
 
