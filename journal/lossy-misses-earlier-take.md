@@ -33,6 +33,9 @@ coordinator bound a newer take of its own; and a step missed a take older than o
 | 16 readers on 16 shards poll with timeouts of 0 to 15 ms; 4 puts open; 5 s | 568 | 16 to 20, none over 0.4 s apart |
 | A writer with a far `lossy` shares its sink with a busy local writer; 3 s | 85 | 29 |
 
+On busy real servers, an independent model tester put 221 items in 4 s through a `sync` beside two `lossy` monitors 20 ms away, against 5,200 with 0.2.0.
+[Filters behind the `lossy`](polling-readers-stall-filtered-broadcast.md) make it worse.
+
 The third row cannot be helped without synchronised clocks. A loss at both ports needs an instant at which both lacked a take, and takes that
 interleave more finely than a round trip hide every such instant.
 

@@ -26,7 +26,8 @@ need larger heaps to be deployed. A shard with very many tombstones forgets name
 ## Still open
 
 Each load passes alone, but a server dies when `cancels`, `rejections`, `idle_streams`, `waiting_puts`, `names` and `moves` run together, and when all do.
-No heap dump was taken, so the cause is not known. There are two suspects. The limits are separate fractions of the heap, whose sum can pass it.
+Just before one such death the server held 76,797 streams, though its limit is 16,384. A stream is refused only once it is built, and nothing seems to bound those that wait for their
+refusal to be written. That is not confirmed, and no fix has been tried. There are two more suspects. The limits are separate fractions of the heap, whose sum can pass it.
 And rejections are counted only once they reach their stream, not while they wait for a commit or a network thread.
 
 These grow slowly and have no limit: the catalog's row for each name that was ever deployed, and its leader's note of each name that a call has mentioned in its term.

@@ -313,8 +313,23 @@ final class Holders {
                 Direction.DOWN, vertex -> namedPorts.getOrDefault(vertex, isDrain(vertex) ? DRAIN : PortSet.NONE), own);
         // A cell's own rules may be edited: it is the channels around them that count.
         return vertex -> expressions.containsKey(vertex)
-                ? new Profile.Treatment(past(vertex, Direction.UP, before), past(vertex, Direction.DOWN, after))
+                ? new Profile.Treatment(
+                        guarded(past(vertex, Direction.UP, before), vertex, guards, gates),
+                        past(vertex, Direction.DOWN, after))
                 : new Profile.Treatment(before[vertex], after[vertex]);
+    }
+
+    /** A cell's region lies on both its sides, so only the guards that its content cannot reach decide what enters it. */
+    private PortSet guarded(PortSet waysIn, int cell, long[] guards, PortSet[] gates) {
+        int region = Objects.requireNonNull(expressions.get(cell));
+        if (guards[region] == 0) {
+            return waysIn;
+        }
+        long behind = graph.reach(List.of(cell), Direction.DOWN).stream()
+                .filter(vertex -> expressions.getOrDefault(vertex, -1) == region && !gates[vertex].isEmpty())
+                .mapToLong(graph::label)
+                .sum();
+        return guards[region] == behind ? waysIn : waysIn.through(guards[region] - behind);
     }
 
     private PortSet past(int vertex, Direction direction, PortSet[] routes) {

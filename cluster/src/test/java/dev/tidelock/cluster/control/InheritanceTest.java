@@ -94,6 +94,14 @@ class InheritanceTest {
     }
 
     @Test
+    void norDoesAGuardCrossACell() {
+        String guarded =
+                "main(in, out) { sync(in, x) variable(x, y) sync(y, out) filter<\"value > 0\">(@, g) syncdrain(@, g) }";
+
+        assertRefused(Bequest.of(guarded.replace("@", "y"), guarded.replace("@", "x"), "x->y:$m"), "both change");
+    }
+
+    @Test
     void norInTwoChangesUntilTheOldItemsHaveLeft() {
         for (String holder : List.of("fifo<9>", "variable")) {
             String row = "main(in, out) { %s(in, x) " + holder + "(x, y) %s(y, out) }";
