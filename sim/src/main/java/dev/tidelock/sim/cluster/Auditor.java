@@ -13,6 +13,7 @@ import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Store;
 import dev.tidelock.model.Buffer;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -196,14 +197,22 @@ final class Auditor {
                 .filter(share -> share.round().equals(again.round())
                         && !share.equals(again)
                         && share.holds().size() == again.holds().size())
-                .anyMatch(share -> Streams.zip(share.holds().stream(), again.holds().stream(), Auditor::isSameOrBound)
+                .anyMatch(share -> Streams.zip(
+                                share.holds().stream(),
+                                again.holds().stream(),
+                                (before, after) -> isSameOrBound(part, before, after))
                         .allMatch(Boolean::booleanValue));
     }
 
-    private static boolean isSameOrBound(Effect.SavedHold before, Effect.SavedHold after) {
+    private static boolean isSameOrBound(PartStore part, Effect.SavedHold before, Effect.SavedHold after) {
+        End end = part.ends().get(before.use().end()).end();
         return before.equals(after)
                 || (before.reason()
                         && !after.reason()
+                        && end.kind() == End.Kind.TAKE
+                        && end.lossy()
+                        && before.step() == after.step()
+                        && after.use().value() != null
                         && before.use().end() == after.use().end()
                         && before.use().step() == after.use().step());
     }

@@ -29,7 +29,7 @@ final class Rivalry {
             "(a, b, c) { xrouter(a, al, ar) xrouter(b, bl, br) xrouter(c, cl, cr)"
                     + " syncdrain(ar, bl) syncdrain(br, cl) syncdrain(cr, al) }");
 
-    /** Steps need several partners at once, so these are sure to be enabled only while no port is ever without a request. */
+    /** Steps need several partners at once. */
     private static final List<String> WIDE = List.of(
             "(a, b, x, y) { sync(a, m) sync(b, m) sync(m, x) sync(m, y) }",
             "(a, b, c, x, y) { sync(a, x) sync(b, y) sync(c, x) sync(c, y) }",
@@ -37,6 +37,9 @@ final class Rivalry {
             "(a, b, c, x, y) { fifo1(p, x) fifo1(q, y) sync(a, p) sync(b, q) sync(c, p) sync(c, q) }",
             "(a, b, c, x, y, z) { sync(a, x) sync(a, y) sync(b, y) sync(b, z) sync(c, z) sync(c, x) }",
             "(a, b, c, x, y) { xrouter(a, x, l) xrouter(b, y, r) syncdrain(l, c) syncdrain(r, c) }");
+
+    /** These are sure to be enabled only while no port is ever without a request. */
+    private static final List<String> ALWAYS_ASKED = WIDE.subList(1, 5);
 
     private final long seed;
     private final SplittableRandom random;
@@ -85,7 +88,9 @@ final class Rivalry {
     private void addClients(String port) {
         Service patient = cluster.open(port, "patient");
         patients.put(port, patient);
-        every(WIDE.contains(shape) || random.nextBoolean() ? 1 : 1 + random.nextInt(400), () -> patient.keepOpen(1));
+        every(
+                ALWAYS_ASKED.contains(shape) || random.nextBoolean() ? 1 : 1 + random.nextInt(400),
+                () -> patient.keepOpen(1));
         switch (random.nextInt(3)) {
             case 0 -> {
                 Service rival = cluster.open(port, "rival");
