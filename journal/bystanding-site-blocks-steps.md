@@ -16,7 +16,7 @@ coordinator that the mended tree has put below it.
 - Letting the root hand each decision to a participant. A round is void if the one before it fails, and rounds with different deciders cannot know that.
 - Letting participants settle a round among themselves. The coordinator may have given it up, for a lease or a room, although all voted for it.
 
-**Cost.** None where the fragments form a tree. Where they form a cycle the tree is deeper: a ring of n is a path of n, and a step across the wire that closes it goes the long way.
+**Cost.** None where the fragments form a tree. Where they form a cycle the tree is deeper: a ring of n is a path of n, and a step across the wire that closes it went the long way, [until it got a shortcut](far-bystander-slows-near-steps.md).
 
 That was not enough, and the script still failed. a made claims for ends that both lay behind b, and after each race with b that it lost. It no longer does. And after one step of its own, a kept deciding a steady stream from b to c for ever, since its rounds held the ports without a break. It now leaves
 such ends alone for a moment after half a second (`Handback`), which pauses the stream once.

@@ -34,6 +34,12 @@ final class MirrorEnd extends LiveEnd {
      */
     private boolean heldFromBefore = true;
 
+    /** It is in a step that a child will find when it hears what came here by a shortcut. */
+    private boolean leftToChild;
+
+    /** The mirror by a shortcut that waits for this one to catch up. */
+    private @Nullable MirrorEnd awaitedBy;
+
     /** When a lower coordinator last used the end, on the clock of {@code Context.ticket}. */
     long busyTicket;
 
@@ -42,6 +48,7 @@ final class MirrorEnd extends LiveEnd {
     }
 
     void update(Messages.EndOffer offer) {
+        leftToChild = false;
         blocked = offer.getBlocked();
         certain = offer.getCertain();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
@@ -49,8 +56,7 @@ final class MirrorEnd extends LiveEnd {
         offeredOwner = offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
         heldFromBefore &= offeredOwner != null;
         if (offer.getBusy()) {
-            busy = true;
-            busyTicket = region.context.ticket();
+            noteBusy();
         }
         if (offer.getContentChanged()) {
             content = offer.hasContent() ? Wire.offeredValue(offer.getContent()) : null;
@@ -65,6 +71,56 @@ final class MirrorEnd extends LiveEnd {
             }
         }
         changed();
+    }
+
+    void noteBusy() {
+        busy = true;
+        busyTicket = region.context.ticket();
+        region.report(this);
+    }
+
+    /**
+     * Leaves the end to the child until there is news of it by either way, unless the child has seen it as it is here and
+     * made no use of it. Returns whether it has left it.
+     *
+     * @param lane the one whose first free position is in question, or null for the end as a whole
+     */
+    boolean leaveToChild(@Nullable Lane lane) {
+        if (piece.throughChild == null) {
+            return false;
+        }
+        MirrorEnd seen = (MirrorEnd) piece.throughChild.ends.get(index);
+        if (!seen.blocked && seen.offeredOwner == null && seen.agreesWith(this, lane)) {
+            return false;
+        }
+        seen.awaitedBy = this;
+        leftToChild = true;
+        changed();
+        return true;
+    }
+
+    void takeBack() {
+        if (leftToChild) {
+            leftToChild = false;
+            changed();
+        }
+    }
+
+    private boolean agreesWith(MirrorEnd other, @Nullable Lane lane) {
+        if (lane == null) {
+            return digest() == other.digest() && certain == other.certain;
+        }
+        Lane same = lanes.get(lane.id);
+        return same != null && same.isFree() && same.cursor == lane.cursor;
+    }
+
+    @Override
+    public void changed() {
+        super.changed();
+        if (awaitedBy != null) {
+            awaitedBy.takeBack();
+            awaitedBy = null;
+        }
     }
 
     /** Applies a use that this shard has committed, ahead of the offer that will say the same. */
@@ -95,7 +151,7 @@ final class MirrorEnd extends LiveEnd {
 
     @Override
     public boolean isBlocked() {
-        return blocked || heldFromBefore || broken || piece.votes.isPassedOver();
+        return blocked || leftToChild || heldFromBefore || broken || piece.votes.isPassedOver();
     }
 
     /** The offer does not say how much room there is, so a round under way may have had all of it. */

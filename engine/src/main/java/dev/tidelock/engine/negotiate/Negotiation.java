@@ -125,7 +125,7 @@ public final class Negotiation {
         switch (message.getBodyCase()) {
             case STANDING -> tree.receive(neighbour, message.getStanding());
             case OFFER -> {
-                if (tree.isChild(neighbour)) {
+                if (tree.isBelow(neighbour)) {
                     subtree.receive(neighbour, message.getOffer());
                 }
             }

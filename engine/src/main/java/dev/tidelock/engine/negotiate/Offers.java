@@ -37,6 +37,7 @@ final class Offers {
     private final Negotiation negotiation;
     private final Region region;
     private final Chore send;
+    private final Shortcuts shortcuts;
     private final Deque<LiveEnd> unreported = new ArrayDeque<>(0);
     private final List<Integer> withdrawn = new ArrayList<>(0);
 
@@ -54,10 +55,11 @@ final class Offers {
     Offers(Negotiation negotiation) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
+        this.shortcuts = new Shortcuts(negotiation);
         this.send = new Chore(region.context.reporting::add, this::send);
     }
 
-    /** There is a new parent, or none. */
+    /** There is a new parent, or none, or a new shortcut. */
     void restart() {
         complete = true;
         cutShort.clear();
@@ -106,7 +108,8 @@ final class Offers {
                 Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
         urgency = complete || !withdrawn.isEmpty() ? Urgency.NOW : Urgency.EVENTUALLY;
         offerBytes = 0;
-        linkHasRoom = region.context.links.hasRoomForOffer(region.part.whereabouts.shardOf(parent), goOn);
+        linkHasRoom = hasRoomOnLink(parent)
+                && negotiation.tree.higherNeighbours().stream().allMatch(this::hasRoomOnLink);
         for (Piece piece : negotiation.subtree.pieces()) {
             if (!piece.offered && parent != Tree.NO_PARENT && hasRoom()) {
                 offer.addSketches(
@@ -129,10 +132,15 @@ final class Offers {
         if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
             negotiation.tree.tell();
             region.sendAlong(List.of(parent), Messages.Message.newBuilder().setOffer(offer), urgency);
+            shortcuts.send(offer, urgency);
         }
         if (linkHasRoom) {
             goOn();
         }
+    }
+
+    private boolean hasRoomOnLink(int neighbour) {
+        return region.context.links.hasRoomForOffer(region.part.whereabouts.shardOf(neighbour), goOn);
     }
 
     /** If the offer is full, another follows it. */

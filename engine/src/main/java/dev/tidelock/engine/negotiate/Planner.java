@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Turns the automaton's steps into effects. A step that needs only free ends of this shard fires at once; any other
@@ -45,6 +46,9 @@ final class Planner {
             if (!coordinator.hasRoom() || region.isResting() || !view.finder.next()) {
                 return false;
             }
+            if (view.hasShortcuts && leavesToChild(view)) {
+                continue;
+            }
             boolean crossesCut = false;
             boolean followsRound = false;
             boolean servesPort = false;
@@ -71,6 +75,25 @@ final class Planner {
             }
         }
         return true;
+    }
+
+    /** A shortcut brings news here before the child has it, but the child still has the first try at the steps behind it. */
+    private static boolean leavesToChild(View view) {
+        Step step = view.finder.step;
+        List<LiveEnd> ends = IntStream.range(0, step.uses() + step.reasons() + step.partners())
+                .mapToObj(index -> end(view, index))
+                .toList();
+        if (ends.isEmpty()
+                || !Reservations.areBehindOneChild(ends)
+                || ends.stream().anyMatch(LiveEnd::isHeld)) {
+            return false;
+        }
+        boolean leaves = false;
+        for (int index = 0; index < ends.size(); index++) {
+            Lane lane = index < step.uses() ? view.finder.lane(step.end(index), step.choice(index)) : null;
+            leaves |= ((MirrorEnd) ends.get(index)).leaveToChild(lane);
+        }
+        return leaves;
     }
 
     private void fire(View view) {

@@ -129,7 +129,7 @@ final class Reservations {
             return view.automaton.explain(waiting.viewIndex, patience).stream()
                     .filter(obstacle -> obstacle.kind() == Obstacle.Kind.END)
                     .map(obstacle -> view.end(obstacle.end()))
-                    .filter(end -> !end.piece.isOwn() && wayTo(end.piece) != wayTo(waiting.piece))
+                    .filter(end -> !end.piece.isOwn() && end.piece.branch() != waiting.piece.branch())
                     .filter(end -> view.automaton.lacksOnly(waiting.viewIndex, end.viewIndex, patience))
                     .toList();
         } catch (Patience.RanOut _) {
@@ -149,7 +149,7 @@ final class Reservations {
         for (Messages.Reservation.End end : reserved) {
             Piece piece = negotiation.piece(end.getShard());
             if (piece != null && !piece.isOwn()) {
-                byChild.computeIfAbsent(wayTo(piece), _ -> Messages.Reservation.newBuilder())
+                byChild.computeIfAbsent(piece.branch(), _ -> Messages.Reservation.newBuilder())
                         .addEnds(end);
             }
         }
@@ -162,13 +162,8 @@ final class Reservations {
     }
 
     static boolean areBehindOneChild(List<LiveEnd> ends) {
-        int way = wayTo(ends.getFirst().piece);
-        return ends.stream().allMatch(end -> !end.piece.isOwn() && wayTo(end.piece) == way);
-    }
-
-    /** The child behind which it lies, or this shard. */
-    private static int wayTo(Piece piece) {
-        return piece.route.get(piece.isOwn() ? 0 : 1);
+        int way = ends.getFirst().piece.branch();
+        return ends.stream().allMatch(end -> !end.piece.isOwn() && end.piece.branch() == way);
     }
 
     private static Messages.Reservation.End name(LiveEnd end) {

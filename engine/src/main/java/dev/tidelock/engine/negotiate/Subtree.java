@@ -14,12 +14,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The fragments below this one, as its children offer them. */
+/** The fragments below this one, as its children offer them, or a neighbour further down by a {@linkplain Shortcuts shortcut}. */
 final class Subtree {
     private final Negotiation negotiation;
     private final Region region;
 
-    /** By child, then by shard. While a fragment moves in the tree, two children may offer it. */
+    /** By neighbour, then by shard. While a fragment moves in the tree, two children may offer it. */
     private final Map<Integer, Map<Integer, Piece>> mirrors = new TreeMap<>();
 
     private Map<Integer, Piece> pieces;
@@ -40,8 +40,8 @@ final class Subtree {
         return pieces.get(shard);
     }
 
-    void receive(int child, Messages.Offer offer) {
-        Map<Integer, Piece> offered = mirrors.computeIfAbsent(child, absent -> new TreeMap<>());
+    void receive(int neighbour, Messages.Offer offer) {
+        Map<Integer, Piece> offered = mirrors.computeIfAbsent(neighbour, absent -> new TreeMap<>());
         if (offer.getComplete()) {
             offered.clear();
         }
@@ -63,13 +63,18 @@ final class Subtree {
                     negotiation.claims.noteBusy();
                 }
                 ((MirrorEnd) mirror.ends.get(end.getEnd())).update(end);
+                Piece chosen = piece(end.getShard());
+                // A shortcut does not pass the fragments whose steps these are.
+                if (end.getBusy() && chosen != null && chosen.throughChild == mirror) {
+                    ((MirrorEnd) chosen.ends.get(end.getEnd())).noteBusy();
+                }
             }
         }
         region.part.noteActivity();
     }
 
-    void forget(int child) {
-        if (mirrors.remove(child) != null) {
+    void forget(int neighbour) {
+        if (mirrors.remove(neighbour) != null) {
             choosePieces();
         }
     }
@@ -88,7 +93,17 @@ final class Subtree {
         Collection<Piece> before = pieces();
         pieces = new LinkedHashMap<>();
         pieces.put(region.own.shard(), region.own);
-        mirrors.values().forEach(offered -> offered.forEach(pieces::putIfAbsent));
+        mirrors.forEach((neighbour, offered) -> {
+            offered.values().forEach(Subtree::unpair);
+            if (negotiation.tree.isChild(neighbour)) {
+                offered.forEach(pieces::putIfAbsent);
+            }
+        });
+        mirrors.forEach((neighbour, offered) -> {
+            if (!negotiation.tree.isChild(neighbour)) {
+                offered.values().forEach(this::preferIfShorter);
+            }
+        });
         for (Piece piece : before) {
             if (piece(piece.shard()) != piece) {
                 negotiation.offers.withdraw(piece);
@@ -101,5 +116,20 @@ final class Subtree {
         negotiation.offers.reportPieces();
         negotiation.dropView();
         negotiation.reservations.notePieces();
+    }
+
+    private static void unpair(Piece mirror) {
+        if (mirror.throughChild != null) {
+            mirror.throughChild = null;
+            mirror.ends.forEach(end -> ((MirrorEnd) end).takeBack());
+        }
+    }
+
+    private void preferIfShorter(Piece shortcut) {
+        Piece known = piece(shortcut.shard());
+        if (known != null && shortcut.route.size() < known.route.size()) {
+            shortcut.throughChild = known.throughChild == null ? known : known.throughChild;
+            pieces.put(shortcut.shard(), shortcut);
+        }
     }
 }

@@ -39,6 +39,7 @@ final class Tree {
     private final Chore tell;
     private int rootRank;
     private List<Integer> path;
+    private List<Integer> higher = List.of();
 
     Tree(Negotiation negotiation, Fragment fragment) {
         this.negotiation = negotiation;
@@ -61,6 +62,16 @@ final class Tree {
 
     int parent() {
         return parentIn(path);
+    }
+
+    /** The neighbours above the parent that can be heard. */
+    List<Integer> higherNeighbours() {
+        return higher;
+    }
+
+    boolean isBelow(int neighbour) {
+        Messages.Standing standing = standings.get(neighbour);
+        return standing != null && standing.getPathList().contains(shard);
     }
 
     List<Integer> children() {
@@ -117,7 +128,7 @@ final class Tree {
     }
 
     private void reconsider(int changedNeighbour) {
-        if (!isChild(changedNeighbour)) {
+        if (!isBelow(changedNeighbour)) {
             negotiation.subtree.forget(changedNeighbour);
         }
         int ownRank = region.own.fragment.rank();
@@ -143,6 +154,13 @@ final class Tree {
                 negotiation.offers.restart();
                 negotiation.reservations.receive(Messages.Reservation.getDefaultInstance());
             }
+        }
+        List<Integer> before = higher;
+        higher = path.subList(0, Math.max(0, path.size() - 2)).stream()
+                .filter(standings::containsKey)
+                .toList();
+        if (!before.containsAll(higher)) {
+            negotiation.offers.restart();
         }
     }
 

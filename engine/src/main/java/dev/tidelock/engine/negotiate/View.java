@@ -19,6 +19,7 @@ final class View implements Ends {
     final Automaton automaton;
     final Finder finder;
     final Handback handback;
+    final boolean hasShortcuts;
 
     private final Chain self;
     private final LiveEnd[] ends;
@@ -39,6 +40,7 @@ final class View implements Ends {
                 Automaton.of(pieces.stream().map(piece -> piece.fragment).toList(), this);
         this.finder = new Finder(region, this);
         this.handback = new Handback(region.context, this);
+        this.hasShortcuts = pieces.stream().anyMatch(piece -> piece.throughChild != null);
     }
 
     int size() {

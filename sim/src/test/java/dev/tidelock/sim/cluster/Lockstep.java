@@ -83,6 +83,10 @@ final class Lockstep {
             engine.attach(machine);
         }
 
+        long count(String counter) {
+            return requireNonNull(engine.admin().counters().get(counter));
+        }
+
         void runJobs() {
             while (!jobs.isEmpty()) {
                 jobs.peek().run(_ -> false);
@@ -273,9 +277,7 @@ final class Lockstep {
     }
 
     long count(String counter) {
-        return hosts.values().stream()
-                .mapToLong(host -> requireNonNull(host.engine.admin().counters().get(counter)))
-                .sum();
+        return hosts.values().stream().mapToLong(host -> host.count(counter)).sum();
     }
 
     void run(long ticks) {
