@@ -13,7 +13,7 @@ fingerprint, so the mark lapses when they have left.
 
 **Cost.** Nothing marks an item once it has moved on. In the holders downstream of a mark, and in a row of buffers on several shards, any item counts as old
 until a change finds them empty. A mark on each item would have cost every step. Changes that 0.2.0 made left no marks, so a buffer counts as marked while it holds what it
-inherited then. What has moved on from there, or lies in a cell, cannot be known.
+inherited then. What has moved on from there, or lies in a cell, is [distrusted too](cells-remember-too-much-and-too-little.md).
 
 **Tests.** `InheritanceTest.norInTwoChangesUntilTheOldItemsHaveLeft` and `aReaderThatLeavesDoesNotComeBackBehindItemsThatItHasHad`. `RandomRewiringTest` now makes four
 changes in a row, with cells among the stages and readers that come back. 8,000 seeds have passed.

@@ -14,7 +14,7 @@ discards what is left. A plain one is refused, and says to use `--force`.
 
 ## Cost
 
-The count of dropped items leaves out those that were on their way.
+The count of dropped items left out those that were on their way, until [a later fix](forced-undeploy-miscounts.md).
 
 ## Tests
 

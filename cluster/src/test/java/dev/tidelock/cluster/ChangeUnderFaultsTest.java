@@ -41,6 +41,30 @@ class ChangeUnderFaultsTest {
     }
 
     @Test
+    void afterARefusalItIsEnoughThatThePresentContentsLeave() {
+        String row = "main(in, out) { %s(in, a) fifo1(a, b) transformer<\"value\">(b, c) fifo1(c, d) %s(d, out) }";
+        String tenfold = "transformer<\"value * 10\">";
+        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
+            cluster.deploy("feed", row.formatted("sync", tenfold));
+            TestClient in = new TestClient(cluster, "feed", "in");
+            TestClient out = new TestClient(cluster, "feed", "out");
+            in.put(1);
+            in.put(2);
+            cluster.deploy("feed", row.formatted(tenfold, tenfold));
+            assertThat(out.take()).isEqualTo("10");
+            in.put(3);
+
+            assertThat(failure(() -> cluster.deploy("feed", row.formatted(tenfold, "sync"))))
+                    .hasMessageContaining("from before a change");
+            assertThat(out.take()).isEqualTo("20");
+            in.put(4);
+            cluster.deploy("feed", row.formatted(tenfold, "sync"));
+
+            assertThat(List.of(out.take(), out.take())).containsExactly("30", "40");
+        }
+    }
+
+    @Test
     void noPartFiresUntilAllAreInstalled() {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
             int ready = cluster.shardLedBy("a1");
@@ -75,7 +99,8 @@ class ChangeUnderFaultsTest {
             TestClient in = new TestClient(cluster, "queue", "in");
             assertThat(in.put(1)).isEqualTo(TestClient.COMPLETED);
 
-            cluster.admin().undeploy(new Undeploy("queue", true));
+            assertThat(cluster.admin().undeploy(new Undeploy("queue", true)).dropped())
+                    .isEqualTo(1);
 
             cluster.deploy("queue", QUEUE);
             in.put(2);
@@ -98,7 +123,8 @@ class ChangeUnderFaultsTest {
             assertThat(deaf).succeedsWithin(TestCluster.PATIENCE);
             assertThat(in.put(2)).isEqualTo(TestClient.COMPLETED);
 
-            cluster.admin().undeploy(new Undeploy("queue", true));
+            assertThat(cluster.admin().undeploy(new Undeploy("queue", true)).dropped())
+                    .isEqualTo(1);
 
             cluster.deploy("queue", QUEUE);
             assertThat(in.put(3)).isEqualTo(TestClient.COMPLETED);

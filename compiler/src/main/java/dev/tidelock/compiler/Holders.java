@@ -63,6 +63,7 @@ final class Holders {
     /** The channels that make the contents of their cells from earlier ones. */
     private final BitSet remembering = new BitSet();
 
+    private final Totals totals = new Totals();
     private final Map<String, Integer> readers = new HashMap<>();
     private final Circuits circuits;
 
@@ -229,6 +230,7 @@ final class Holders {
         }
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
+            totals.addRules(vertex, rules, channel.inputs().size());
             prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));
             remembering.set(vertex, updates(rules).anyMatch(update -> readsCell(update.term())));
             Set<Integer> emptied = updates(rules)
@@ -250,7 +252,7 @@ final class Holders {
         return rules.rules().stream().flatMap(rule -> rule.updates().stream());
     }
 
-    private static boolean readsCell(Term term) {
+    static boolean readsCell(Term term) {
         return term instanceof Term.Memory
                 || (term instanceof Term.Cel cel && cel.arguments().stream().anyMatch(Holders::readsCell));
     }
@@ -270,6 +272,12 @@ final class Holders {
         Surroundings surroundings = new Surroundings(
                 graph, List.copyOf(ports.keySet()), vertex -> graph.label(vertex) + tokens.position(vertex));
         IntFunction<Profile.Treatment> treatments = treatments(ways, gates);
+        found.forEach(each -> totals.addHolder(each.vertex(), each.holder()));
+        BitSet total = totals.in(
+                graph,
+                ports.keySet().stream()
+                        .filter(port -> graph.edges(port, Direction.UP).isEmpty())
+                        .toList());
         for (Found each : found) {
             int vertex = each.vertex();
             Holder holder = each.holder();
@@ -285,6 +293,7 @@ final class Holders {
                     ways.past(vertex, Direction.DOWN, shapes),
                     surroundings.of(vertex),
                     treatments.apply(vertex),
+                    total.get(vertex),
                     tokens.places(vertex),
                     Wiring.isMain(holder.name()) ? holder.name() : "",
                     each.tokens(),
@@ -311,12 +320,15 @@ final class Holders {
                 vertex -> own.applyAsLong(vertex) + entering[vertex]);
         PortSet[] after = ways.routes(
                 Direction.DOWN, vertex -> namedPorts.getOrDefault(vertex, isDrain(vertex) ? DRAIN : PortSet.NONE), own);
+        PortSet[] common = ways.routes(
+                Direction.DOWN, vertex -> ports.getOrDefault(vertex, isDrain(vertex) ? DRAIN : PortSet.NONE), own);
         // A cell's own rules may be edited: it is the channels around them that count.
         return vertex -> expressions.containsKey(vertex)
                 ? new Profile.Treatment(
                         guarded(past(vertex, Direction.UP, before), vertex, guards, gates),
-                        past(vertex, Direction.DOWN, after))
-                : new Profile.Treatment(before[vertex], after[vertex]);
+                        past(vertex, Direction.DOWN, after),
+                        past(vertex, Direction.DOWN, common).digest)
+                : new Profile.Treatment(before[vertex], after[vertex], common[vertex].digest);
     }
 
     /** A cell's region lies on both its sides, so only the guards that its content cannot reach decide what enters it. */

@@ -14,6 +14,7 @@ import java.util.List;
  * @param wayOutShape {@code wayOut} without the names of ports
  * @param surroundings digests of what is around it in any direction, the widest view first
  * @param treatment the expressions that its items have passed, and will
+ * @param total whether it holds only {@link Totals}, or what is made of them
  * @param places where it is in a circuit of tokens, in each of {@link Circuits#VIEWS}; empty if no token comes to it
  * @param mainName its name if that has only nodes of the main component, and otherwise empty
  * @param tokens a sum of digests of the items with which it starts
@@ -30,18 +31,18 @@ record Profile(
         long wayOutShape,
         List<Long> surroundings,
         Treatment treatment,
+        boolean total,
         List<Long> places,
         String mainName,
         long tokens,
         int circuit) {
 
-    /** Routes from the put ports and to the take ports, known by the expressions that judge or rewrite items on them. */
-    record Treatment(PortSet before, PortSet after) {
-        /** Whether an item that is handed over ends as in the old connector, or as if it had been put to the new. */
-        boolean goesOnIn(Treatment heir) {
-            return sameWayOut(heir) || sameWayIn(heir);
-        }
-
+    /**
+     * Routes from the put ports and to the take ports, known by the expressions that judge or rewrite items on them.
+     *
+     * @param commonAfter a digest of {@code after} without the routes to ports that the other connector lacks
+     */
+    record Treatment(PortSet before, PortSet after, long commonAfter) {
         boolean sameWayOut(Treatment heir) {
             return after.digest == heir.after.digest;
         }
@@ -50,6 +51,16 @@ record Profile(
         boolean sameWayIn(Treatment heir) {
             return before.digest == heir.before.digest || (!before.isEmpty() && !before.exceeds(heir.before));
         }
+    }
+
+    /** Whether what is handed over ends as in the old connector, or as if it had been put to the new. */
+    boolean goesOnIn(Profile heir) {
+        return treatment.sameWayOut(heir.treatment) || treatment.sameWayIn(heir.treatment) || sameTotalIn(heir);
+    }
+
+    /** Whether it is a total that means the same as before at each port that stays. Other ports may come and go. */
+    boolean sameTotalIn(Profile heir) {
+        return total && heir.total && treatment.commonAfter == heir.treatment.commonAfter;
     }
 
     /** The readers of its items. What nobody reads serves those whom it lets through. */

@@ -56,6 +56,7 @@ public final class Succession {
      * @param objection why items that went to the heir would end as in neither connector, as the end of a sentence
      * @param sameWayIn whether an item that was put to the old connector could have come to the heir as it is
      * @param sameWayOut whether the heir's items pass the same expressions to the same readers
+     * @param sameTotal whether it is a running total, and only ports that come or go change the way out
      * @param sameStart whether the heir starts with the same contents
      */
     public record Match(
@@ -66,9 +67,10 @@ public final class Succession {
             @Nullable String objection,
             boolean sameWayIn,
             boolean sameWayOut,
+            boolean sameTotal,
             boolean sameStart) {
         private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
-            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, true);
+            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, false, true);
         }
     }
 
@@ -103,6 +105,7 @@ public final class Succession {
                     heir == null ? null : objection(profile, heir),
                     heir != null && profile.treatment().sameWayIn(heir.treatment()),
                     heir != null && profile.treatment().sameWayOut(heir.treatment()),
+                    heir != null && profile.sameTotalIn(heir),
                     heir != null && profile.tokens() == heir.tokens()));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
@@ -145,6 +148,11 @@ public final class Succession {
         return holders(old.beyond(oldProfiles(chosen)));
     }
 
+    /** The old holders of running totals, which never run out of what they have now. */
+    public Set<Holder> totals() {
+        return holders(old.profiles.stream().filter(Profile::total).toList());
+    }
+
     /** The chosen old holders, and all that are upstream or downstream of them. */
     public Set<Holder> inLineWith(Predicate<Holder> chosen) {
         return holders(old.inLineWith(oldProfiles(chosen)));
@@ -182,7 +190,7 @@ public final class Succession {
     }
 
     private @Nullable String objection(Profile profile, Profile heir) {
-        if (!profile.treatment().goesOnIn(heir.treatment())) {
+        if (!profile.goesOnIn(heir)) {
             return "the way to it and the way from it both change";
         }
         if (old.bypasses(profile, heir)) {

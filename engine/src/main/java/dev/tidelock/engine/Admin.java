@@ -44,6 +44,13 @@ public interface Admin {
     void decisions(long deployment, Consumer<ByteString> saved);
 
     /**
+     * Says how much each cell and each end of a buffer would hold if a frozen part finished its rounds.
+     *
+     * @param decisions as for {@link #conclude}
+     */
+    void remains(long deployment, List<ByteString> decisions, Consumer<List<Stock>> saved);
+
+    /**
      * Ends a frozen part for good, though it is not drained. Its ports get the outcomes of the rounds that were committed,
      * and its buffers and cells are emptied.
      *

@@ -5,7 +5,7 @@ import java.util.Map;
 
 /**
  * What a connector cannot tell about the items that a change has handed to it. The maps name the buffers and cells that
- * got such items, each with the fingerprint of its content then if it is a cell.
+ * got such items: a cell with the fingerprint of that content, and a buffer with the number of the first item after them.
  *
  * @param stranded the buffers and cells that no put can reach, but acknowledged items can
  * @param cameOtherwise items that have passed other expressions than this connector has before their place

@@ -26,6 +26,9 @@ final class Fates {
 
     final Lineage lineage;
 
+    /** Of the running connector, should it go on. */
+    final Lineage present;
+
     /** The matches whose items go to their heirs. */
     private final List<Match> carried = new ArrayList<>();
 
@@ -47,8 +50,7 @@ final class Fates {
         Map<Integer, List<Match>> circuits = new TreeMap<>();
         Set<Holder> withItems = new HashSet<>();
         for (Match match : succession.matches()) {
-            if (match.circuit() == Succession.NO_CIRCUIT
-                    || match.before().slots().stream().anyMatch(slot -> stranded.contains(slot.name()))) {
+            if (mayHoldItems(match, stranded)) {
                 if (judgeItems(match)) {
                     withItems.add(match.before());
                 }
@@ -73,6 +75,13 @@ final class Fates {
                         .filter(match -> withItems.contains(match.before()))
                         .toList(),
                 succession.stranded(withItems::contains));
+        present = pasts.present();
+    }
+
+    /** Whether it can hold anything but the connector's own tokens. */
+    static boolean mayHoldItems(Match match, Set<String> stranded) {
+        return match.circuit() == Succession.NO_CIRCUIT
+                || match.before().slots().stream().anyMatch(slot -> stranded.contains(slot.name()));
     }
 
     /**

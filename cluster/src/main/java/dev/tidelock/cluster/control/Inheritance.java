@@ -38,7 +38,11 @@ final class Inheritance {
     private static final long MAX_BYTES_OF_GONE_PORTS = 64L << 20;
 
     /** A stock, and the shard that has it. */
-    record Found(int shard, Stock stock) {}
+    record Found(int shard, Stock stock) {
+        static List<Stock> stocks(List<Found> found) {
+            return found.stream().map(Found::stock).toList();
+        }
+    }
 
     private record Target(int shard, int end) {}
 
@@ -60,6 +64,7 @@ final class Inheritance {
     private final List<String> restarts = new ArrayList<>();
     private final List<Found> closed = new ArrayList<>();
     private Lineage lineage = Lineage.NONE;
+    private @Nullable Lineage present;
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
@@ -79,7 +84,7 @@ final class Inheritance {
                     approval);
         }
         List<Found> left = List.copyOf(unassigned.values());
-        undelivered(left, layout, null)
+        undelivered(Found.stocks(left), layout, null)
                 .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost"));
         bequeathPorts(
                 left.stream().filter(found -> found.stock().kind().port()).toList(),
@@ -133,15 +138,19 @@ final class Inheritance {
         return lineage;
     }
 
+    /** The old deployment's layout if the change is refused, with what has been learnt of its items. They must be frozen. */
+    Layout refused(Layout running) {
+        return present == null ? running : running.withLineage(present);
+    }
+
     /** For {@link Layout#closedPorts} of the new deployment. */
     Map<String, Layout.ClosedPort> closedPorts() {
         return Layouts.closedPorts(closed);
     }
 
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
-    static List<Stock> undelivered(List<Found> stocks, Layout layout, @Nullable Definition definition) {
+    static List<Stock> undelivered(List<Stock> stocks, Layout layout, @Nullable Definition definition) {
         List<Stock> held = stocks.stream()
-                .map(Found::stock)
                 .filter(stock -> !stock.kind().port() && stock.items() > 0)
                 .toList();
         // Reading a large definition takes much memory, so it is done only if the answer depends on it.
@@ -181,18 +190,9 @@ final class Inheritance {
         return definition == null ? List.of() : Succession.unfed(definition.connector(), definition.plan());
     }
 
-    /** Where no record was kept, the items that a buffer has inherited may have come any way. */
     private Lineage past(Layout layout, Definition definition, Succession succession) {
         Lineage recorded = layout.lineage();
-        if (recorded != null) {
-            return recorded;
-        }
-        Map<String, Long> inherited = succession.matches().stream()
-                .map(Match::before)
-                .filter(holder -> holder.kind() == End.Kind.POP && holder.initial() == 0)
-                .filter(holder -> stocks(holder).stream().anyMatch(stock -> stock.front() < 0))
-                .collect(Collectors.toMap(Holder::name, _ -> 0L, (first, _) -> first));
-        return new Lineage(stranded(layout, definition), inherited, Map.of(), List.of());
+        return recorded != null ? recorded : Pasts.unrecorded(succession, stranded(layout, definition), this::stocks);
     }
 
     private void addTargets(Part part) {
@@ -211,6 +211,7 @@ final class Inheritance {
         destinations.addAll(fates.destinations);
         restarts.addAll(fates.restarts);
         lineage = fates.lineage;
+        present = fates.present;
         fates.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
         for (Match match : succession.matches()) {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
@@ -332,7 +333,7 @@ final class Inheritance {
     }
 
     private List<Stock> stocks(Holder holder) {
-        return found(holder).stream().map(Found::stock).toList();
+        return Found.stocks(found(holder));
     }
 
     private List<Found> found(Holder holder) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Pasts {
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
-    private final List<String> formerReaders;
+    private final Lineage lineage;
+    private final Set<Holder> totals;
     private final Set<Holder> cameOtherwise;
     private final Set<Holder> wentElsewhere;
     private final Set<Holder> feedingFormerReaders;
@@ -32,10 +33,11 @@ final class Pasts {
     Pasts(Succession succession, Lineage lineage, Function<Holder, List<Stock>> stocks) {
         this.succession = succession;
         this.stocks = stocks;
-        formerReaders = lineage.formerReaders();
+        this.lineage = lineage;
+        totals = succession.totals();
         cameOtherwise = whereabouts(lineage.cameOtherwise());
         wentElsewhere = whereabouts(lineage.wentElsewhere());
-        feedingFormerReaders = succession.heirsThatFeed(Set.copyOf(formerReaders));
+        feedingFormerReaders = succession.heirsThatFeed(Set.copyOf(lineage.formerReaders()));
     }
 
     /** Like {@link Match#objection}, for the items of earlier connectors too. */
@@ -44,12 +46,73 @@ final class Pasts {
         if (match.objection() != null || match.sameWayOut()) {
             return match.objection();
         }
-        if (cameOtherwise.contains(match.before())) {
-            return "the way from it changes, while it may hold items from before a change of the way to it";
+        boolean came = cameOtherwise.contains(match.before());
+        boolean returns = wentElsewhere.contains(match.before()) && feedingFormerReaders.contains(match.heir());
+        // A port that left a total must not come back by another way, which would be an edit in two changes.
+        if (match.sameTotal() && !(came && returns)) {
+            return null;
         }
-        return wentElsewhere.contains(match.before()) && feedingFormerReaders.contains(match.heir())
+        if (came) {
+            return "the way from it changes, while it may hold items from before a change of the way to it"
+                    + wayOn(match.before());
+        }
+        return returns
                 ? "would serve a reader that may have had the same items before an earlier change"
+                        + wayOn(match.before())
                 : null;
+    }
+
+    /** For what taking does not empty. */
+    private String wayOn(Holder holder) {
+        if (totals.contains(holder)) {
+            return ": a running total cannot be emptied, so give the new way a take port with a new name";
+        }
+        return holder.register() ? ": put another value in its place, and try again" : "";
+    }
+
+    /**
+     * The lineage of the running connector, narrowed to what its holders have now. So after a refusal it is enough that
+     * those contents leave, even where nothing had told the old items from the new.
+     */
+    Lineage present() {
+        return new Lineage(
+                lineage.stranded(),
+                narrow(lineage.cameOtherwise()),
+                narrow(lineage.wentElsewhere()),
+                lineage.formerReaders());
+    }
+
+    private Map<String, Long> narrow(Map<String, Long> marks) {
+        Set<Holder> beyond = beyond(marks);
+        Map<String, Long> narrowed = new TreeMap<>();
+        for (Holder holder : whereabouts(marks)) {
+            List<Stock> held = stocks.apply(holder);
+            if (held.stream().anyMatch(stock -> (stock.kind() == End.Kind.CELL ? stock.front() : stock.items()) != 0)) {
+                Stock first = held.getFirst();
+                long all = first.kind() == End.Kind.CELL ? first.front() : first.front() + first.items();
+                narrowed.put(holder.name(), beyond.contains(holder) ? all : marks.getOrDefault(holder.name(), all));
+            }
+        }
+        return narrowed;
+    }
+
+    /** For a layout that kept no record: a change may have handed over a cell's content, or items that have moved on. */
+    static Lineage unrecorded(Succession succession, List<String> stranded, Function<Holder, List<Stock>> stocks) {
+        Set<String> unfed = Set.copyOf(stranded);
+        Map<String, Long> marks = new TreeMap<>();
+        for (Match match : succession.matches()) {
+            if (Fates.mayHoldItems(match, unfed)) {
+                marks.put(match.before().name(), inherited(match.before(), stocks));
+            }
+        }
+        return new Lineage(stranded, marks, Map.of(), List.of());
+    }
+
+    /** The mark of what a holder began the deployment with, if a cell has what it had then. */
+    private static long inherited(Holder holder, Function<Holder, List<Stock>> stocks) {
+        return holder.kind() == End.Kind.CELL
+                ? stocks.apply(holder).stream().mapToLong(Stock::front).sum()
+                : 0;
     }
 
     /** @param carried the matches whose items go to their heirs */
@@ -57,7 +120,7 @@ final class Pasts {
         Set<String> readers = new TreeSet<>(succession.readersThatLoseWriters());
         boolean readersLeave = !readers.isEmpty();
         if (carried.stream().map(Match::before).anyMatch(wentElsewhere::contains)) {
-            readers.addAll(formerReaders);
+            readers.addAll(lineage.formerReaders());
         }
         Map<String, Long> served = marks(carried, match -> readersLeave || wentElsewhere.contains(match.before()));
         return new Lineage(
@@ -70,18 +133,14 @@ final class Pasts {
     private Map<String, Long> marks(List<Match> carried, Predicate<Match> chosen) {
         Map<String, Long> marks = new TreeMap<>();
         for (Match match : carried.stream().filter(chosen).toList()) {
-            marks.put(
-                    requireNonNull(match.heir()).name(),
-                    match.before().kind() == End.Kind.CELL
-                            ? stocks.apply(match.before()).getFirst().front()
-                            : 0);
+            marks.put(requireNonNull(match.heir()).name(), inherited(match.before(), stocks));
         }
         return marks;
     }
 
     /** Once such an item has left its place, nothing tells it from others wherever it can have gone. */
     private Set<Holder> whereabouts(Map<String, Long> marks) {
-        Set<Holder> holders = succession.beyond(holder -> marks.containsKey(holder.name()));
+        Set<Holder> holders = beyond(marks);
         for (Match match : succession.matches()) {
             Long mark = marks.get(match.before().name());
             if (mark != null && mayStillHold(match.before(), mark)) {
@@ -91,9 +150,14 @@ final class Pasts {
         return holders;
     }
 
+    private Set<Holder> beyond(Map<String, Long> marks) {
+        return succession.beyond(holder -> marks.containsKey(holder.name()));
+    }
+
     private boolean mayStillHold(Holder holder, long mark) {
         return holder.slots().size() > 1
                 || stocks.apply(holder).stream()
-                        .anyMatch(stock -> holder.kind() == End.Kind.CELL ? stock.front() == mark : stock.front() < 0);
+                        .anyMatch(
+                                stock -> holder.kind() == End.Kind.CELL ? stock.front() == mark : stock.front() < mark);
     }
 }

@@ -16,10 +16,12 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.deploy.Remains;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -230,7 +232,10 @@ final class Rollout {
             Definition after = definition(next);
             Inheritance inheritance =
                     new Inheritance(stocks, layout, writer.definitionBefore(layout, next, after), after);
-            requireSafe(inheritance);
+            if (!inheritance.losses().isEmpty()) {
+                refusal = unsafe(inheritance);
+                return new Deployment(name, Stage.THAWING, inheritance.refused(layout), null);
+            }
             requireRoom(inheritance, layout);
             rehearse(after);
             return new Deployment(name, Stage.REPLACING, next.withLineage(inheritance.lineage()), layout);
@@ -238,7 +243,8 @@ final class Rollout {
         if (deployment.stage() == Stage.STOPPING) {
             requireDelivered(name, stocks, layout, writer.definition(layout.id()));
         }
-        dropped = Inheritance.undelivered(stocks, layout, writer.definition(layout.id())).stream()
+        List<Stock> held = frozen.drained() ? Found.stocks(stocks) : remains(layout);
+        dropped = Inheritance.undelivered(held, layout, writer.definition(layout.id())).stream()
                 .mapToLong(Stock::items)
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
@@ -246,16 +252,22 @@ final class Rollout {
     }
 
     private void conclude(Layout layout) {
-        List<ByteString> decisions = order(layout, Orders.DECISIONS).stream()
+        order(layout, Orders.CONCLUDE, decisions(layout));
+    }
+
+    /** What the buffers and cells of a connector that has not drained hold, and what is on its way to them. */
+    private List<Stock> remains(Layout layout) {
+        List<ByteString> decisions = decisions(layout);
+        Supplier<List<Stock>> count = () -> order(layout, Orders.REMAINS, decisions).stream()
+                .flatMap(stocks -> stocks.all().stream())
+                .toList();
+        return Remains.total(count.get(), count.get());
+    }
+
+    private List<ByteString> decisions(Layout layout) {
+        return order(layout, Orders.DECISIONS).stream()
                 .map(Orders.Decided::record)
                 .toList();
-        calls.all(
-                layout.shards(),
-                shard -> leaders.call(
-                        shard,
-                        Orders.CONCLUDE,
-                        new Orders.Conclusion(target(layout, shard), decisions),
-                        ORDER_PATIENCE));
     }
 
     /** What is on its way to a part that is lost, or that does not fit its heap, never arrives. Only force gets past that. */
@@ -318,7 +330,9 @@ final class Rollout {
                         stocks, source, writer.definitionBefore(source, layout, after), after, Approval.of(layout))
                 : new Inheritance(stocks, source, null, after);
         try {
-            requireSafe(inheritance);
+            if (!inheritance.losses().isEmpty()) {
+                throw unsafe(inheritance);
+            }
             // A replacement was rehearsed while the connector before it could still be thawed.
             if (!replacing) {
                 requireRoom(inheritance, source);
@@ -350,13 +364,11 @@ final class Rollout {
         return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(inheritance.closedPorts()), before);
     }
 
-    private void requireSafe(Inheritance inheritance) {
-        if (!inheritance.losses().isEmpty()) {
-            throw refuse(
-                    "the change to " + name + " would drop or misplace acknowledged items",
-                    inheritance.losses(),
-                    "take them first");
-        }
+    private ClusterException unsafe(Inheritance inheritance) {
+        return refuse(
+                "the change to " + name + " would drop or misplace acknowledged items",
+                inheritance.losses(),
+                "take them first");
     }
 
     private void requireRoom(Inheritance inheritance, Layout before) {
@@ -387,12 +399,19 @@ final class Rollout {
         return calls.all(layout.shards(), shard -> leaders.call(shard, method, target(layout, shard), ORDER_PATIENCE));
     }
 
+    private <R> List<R> order(Layout layout, Method<Orders.Conclusion, R> method, List<ByteString> decisions) {
+        return calls.all(
+                layout.shards(),
+                shard -> leaders.call(
+                        shard, method, new Orders.Conclusion(target(layout, shard), decisions), ORDER_PATIENCE));
+    }
+
     private Orders.Target target(Layout layout, int shard) {
         return new Orders.Target(shard, name, layout.id(), stamp);
     }
 
     static void requireDelivered(String name, List<Found> stocks, Layout layout, @Nullable Definition definition) {
-        List<String> full = Inheritance.undelivered(stocks, layout, definition).stream()
+        List<String> full = Inheritance.undelivered(Found.stocks(stocks), layout, definition).stream()
                 .map(Inheritance::holds)
                 .toList();
         if (!full.isEmpty()) {

@@ -68,6 +68,8 @@ public final class Orders {
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
     public static final Method<Target, Decided> DECISIONS = new Method<>("decisions", Target.class, Decided.class);
+    public static final Method<Conclusion, Exports.Stocks> REMAINS =
+            new Method<>("remains", Conclusion.class, Exports.Stocks.class);
     public static final Method<Conclusion, Boolean> CONCLUDE =
             new Method<>("conclude", Conclusion.class, Boolean.class);
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
@@ -110,6 +112,14 @@ public final class Orders {
                         target,
                         (admin, done) ->
                                 admin.decisions(target.deployment(), record -> done.complete(new Decided(record)))));
+        calls.serve(
+                REMAINS,
+                order -> obey(
+                        order.target(),
+                        (admin, done) -> admin.remains(
+                                order.target().deployment(),
+                                order.decisions(),
+                                stocks -> done.complete(new Exports.Stocks(stocks)))));
         calls.serve(
                 CONCLUDE,
                 order -> obey(

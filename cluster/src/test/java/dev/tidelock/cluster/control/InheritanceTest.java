@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.PlacementRule;
@@ -128,6 +129,68 @@ class InheritanceTest {
             assertThat(new Inheritance(List.of(held), Bequest.withoutLineage(before), before, after).losses())
                     .hasSize(oldest < 0 ? 1 : 0);
         }
+    }
+
+    @Test
+    void norIfItsItemsLieInACellOrHaveMovedOn() {
+        for (String holder : List.of("variable(x, y)", "fifo1(x, a) filter<\"true\">(a, b) fifo1(b, y)")) {
+            String row = "main(in, out) { sync(in, x) " + holder + " %s(y, out) }";
+            Definition before = Bequest.define(row.formatted("filter<\"value > 0\">"));
+            Definition after = Bequest.define(row.formatted("sync"));
+            Function<Integer, List<Inheritance.Found>> holding = front -> List.of(new Inheritance.Found(
+                    0,
+                    holder.startsWith("fifo")
+                            ? new Stock(End.Kind.POP, "b->y", 1, 1, front)
+                            : new Stock(End.Kind.CELL, "x->y:$m", 1, 1, front)));
+            Layout upgraded = Bequest.withoutLineage(before);
+
+            Inheritance first = new Inheritance(holding.apply(7), upgraded, before, after);
+            assertThat(first.losses()).singleElement().asString().contains("from before a change");
+            Layout refused = first.refused(upgraded);
+            assertThat(new Inheritance(holding.apply(7), refused, before, after).losses())
+                    .hasSize(1);
+            assertThat(new Inheritance(holding.apply(8), refused, before, after).losses())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aRunningTotalGainsAndLosesPortsButNoPortGetsItInAnotherWay() {
+        for (String total : List.of(
+                "readwrite<\"a + b\">(y, x)",
+                "readwrite<\"a + b\">(m, x) fifo1(m, y)",
+                "binop<\"a + b\">(x, old, sum) variable(sum, y) sync(y, old)")) {
+            String text = "main(in, %s) { filter<\"value > %d\">(in, x) " + total + " %s }";
+            String out = "transformer<\"value * 10\">(y, out) ";
+            Definition both = Bequest.define(text.formatted("out, board", 1, out + "sync(y, board)"));
+            Function<String, List<String>> full = name -> name.endsWith("dead-letter") ? List.of() : List.of(name);
+            Bequest edited = new Bequest(
+                    Bequest.define(text.formatted("out", 0, out)), full, Bequest.define(text.formatted("out", 1, out)));
+
+            assertThat(edited.then(full, Bequest.define(text.formatted("out", 1, "sync(y, out)")))
+                            .inheritance
+                            .losses())
+                    .isNotEmpty()
+                    .allMatch(loss -> loss.contains("a take port with a new name"));
+            Bequest joined = edited.then(full, both);
+            assertThat(joined.places()).isNotEmpty();
+            Bequest left = joined.then(full, Bequest.define(text.formatted("board", 1, "sync(y, board)")));
+            assertThat(left.places()).isNotEmpty();
+            Definition back = Bequest.define(text.formatted("out, board", 1, "sync(y, out) sync(y, board)"));
+            assertThat(left.then(full, back).inheritance.losses()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void anOldItemBesideATotalDoesNotReachANewPort() {
+        String text =
+                "main(in, out%s) { filter<\"value > %d\">(in, a) readwrite<\"a + b\">(x, a) sync(a, x) fifo1(x, y) sync(y, out) %s }";
+        Bequest edited = new Bequest(
+                Bequest.define(text.formatted("", 0, "")), atX("1"), Bequest.define(text.formatted("", 1, "")));
+
+        assertRefused(
+                edited.then(atX("1"), Bequest.define(text.formatted(", board", 1, "sync(y, board)"))),
+                "from before a change");
     }
 
     @Test

@@ -1,8 +1,9 @@
 package dev.tidelock.engine.deploy;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.store.Effect;
-import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.RecordWriter;
@@ -49,36 +50,63 @@ public final class Verdicts {
 
     /** Gives the part's ports their outcomes. Its buffers and cells are left out, since their contents are to be dropped. */
     public void apply(PartStore part, Consumer<Effect> out) {
-        for (Effect.Prepare share : List.copyOf(part.prepared())) {
+        List<Effect.SavedHold> holds = unapplied(part);
+        List.copyOf(part.prepared()).forEach(share -> out.accept(new Effect.Resolve(share.round(), 0)));
+        missed(part).forEach(copy -> out.accept(new Effect.Mark(copy.round())));
+        for (Effect.SavedHold held : holds) {
+            // A shard that was put back from a backup may lack the client, or its earlier outcomes.
+            if (part.ends().get(held.use().end()).isNext(held.use().lane(), held.index())) {
+                out.accept(held.use());
+            }
+        }
+        List.copyOf(part.pledges()).forEach(pledge -> out.accept(new Effect.Unpledge(pledge.end())));
+    }
+
+    /** What the committed steps do to the part's ends and its log does not show yet, in order. */
+    List<Effect.SavedHold> unapplied(PartStore part) {
+        List<Effect.SavedHold> holds = new ArrayList<>();
+        for (Effect.Prepare share : part.prepared()) {
             int prefix = prefixes.getOrDefault(share.round(), 0);
-            out.accept(new Effect.Resolve(share.round(), 0));
             share.holds().stream()
                     .filter(held -> held.step() < prefix && !held.reason())
-                    .forEach(held -> settle(part, 0, held, out));
+                    .forEach(holds::add);
         }
+        Map<Integer, Integer> firstEnds = firstEnds(part);
+        for (Effect.PrepareCopy copy : missed(part)) {
+            int firstEnd = requireNonNull(firstEnds.get(copy.round().region()));
+            copy.holds().forEach(held -> holds.add(shifted(held, firstEnd)));
+        }
+        return holds;
+    }
+
+    /** The shares that the part voted for, and then lost before it had saved them. */
+    private List<Effect.PrepareCopy> missed(PartStore part) {
+        Map<Integer, Integer> firstEnds = firstEnds(part);
+        return copies.stream()
+                .filter(copy -> firstEnds.containsKey(copy.round().region())
+                        && copy.shard() == part.part().shard()
+                        && part.isAboveMark(copy.round()))
+                .toList();
+    }
+
+    /** By region. */
+    private static Map<Integer, Integer> firstEnds(PartStore part) {
         Map<Integer, Integer> firstEnds = new HashMap<>();
         int ends = 0;
         for (Fragment fragment : part.part().fragments()) {
             firstEnds.put(fragment.region(), ends);
             ends += fragment.ends().size();
         }
-        for (Effect.PrepareCopy copy : copies) {
-            Integer firstEnd = firstEnds.get(copy.round().region());
-            if (firstEnd != null && copy.shard() == part.part().shard() && part.isAboveMark(copy.round())) {
-                out.accept(new Effect.Mark(copy.round()));
-                copy.holds().forEach(held -> settle(part, firstEnd, held, out));
-            }
-        }
-        List.copyOf(part.pledges()).forEach(pledge -> out.accept(new Effect.Unpledge(pledge.end())));
+        return firstEnds;
     }
 
-    /** A shard that was put back from a backup may lack the client, or its earlier outcomes. */
-    private static void settle(PartStore part, int firstEnd, Effect.SavedHold held, Consumer<Effect> out) {
+    private static Effect.SavedHold shifted(Effect.SavedHold held, int firstEnd) {
         Effect.Use use = held.use();
-        EndStore end = part.ends().get(firstEnd + use.end());
-        if (end.isNext(use.lane(), held.index())) {
-            out.accept(
-                    new Effect.Use(end.index(), use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal()));
-        }
+        return new Effect.SavedHold(
+                held.step(),
+                held.index(),
+                held.reason(),
+                new Effect.Use(
+                        firstEnd + use.end(), use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal()));
     }
 }

@@ -18,6 +18,7 @@ import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.deploy.Arrivals;
+import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.deploy.Verdicts;
 import dev.tidelock.engine.end.OwnEnd;
@@ -209,6 +210,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         AssembledPart part = parts.get(deployment);
         ByteString decisions = part == null ? ByteString.EMPTY : Verdicts.of(part.store);
         context.afterCommit(() -> saved.accept(decisions));
+    }
+
+    @Override
+    public void remains(long deployment, List<ByteString> decisions, Consumer<List<Stock>> saved) {
+        AssembledPart part = parts.get(deployment);
+        List<Stock> stocks = part == null ? List.of() : Remains.of(part.store, new Verdicts(decisions));
+        context.afterCommit(() -> saved.accept(stocks));
     }
 
     @Override

@@ -1,0 +1,79 @@
+package dev.tidelock.engine.deploy;
+
+import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Counts the items in the buffers and cells of a connector that is frozen but not drained, each of them once. */
+public final class Remains {
+    private Remains() {}
+
+    /** What each cell and each end of a buffer would hold if the part finished its rounds. Bytes are not counted. */
+    public static List<Stock> of(PartStore part, Verdicts verdicts) {
+        Map<Integer, List<Effect.Use>> pending = new HashMap<>();
+        verdicts.unapplied(part)
+                .forEach(held -> pending.computeIfAbsent(held.use().end(), _ -> new ArrayList<>())
+                        .add(held.use()));
+        return part.ends().stream()
+                .filter(stored -> !stored.end().kind().port())
+                .map(stored -> after(stored, pending.getOrDefault(stored.index(), List.of())))
+                .toList();
+    }
+
+    private static Stock after(EndStore stored, List<Effect.Use> uses) {
+        End end = stored.end();
+        if (end.kind() == End.Kind.CELL) {
+            Value content = uses.isEmpty() ? stored.content() : uses.getLast().value();
+            return new Stock(end.kind(), end.name(), content == null || content.equals(end.initial()) ? 0 : 1, 0, 0);
+        }
+        long pushed = end.kind() == End.Kind.PUSH ? uses.size() : 0;
+        long popped = uses.size() - pushed;
+        return new Stock(
+                end.kind(),
+                end.name(),
+                stored.items().size() + pushed - popped,
+                0,
+                stored.items().start() + popped);
+    }
+
+    /**
+     * A stock for each buffer and cell, with the items that only a buffer's writing end has. Items may still cross, and
+     * the reading end has one before the writing end lets it go. So all parts are asked twice.
+     *
+     * @param earlier what {@link #of} gave for all parts
+     * @param later the same, asked for after that
+     */
+    public static List<Stock> total(List<Stock> earlier, List<Stock> later) {
+        Map<String, Stock> writers = new HashMap<>();
+        earlier.stream()
+                .filter(stock -> stock.kind() == End.Kind.PUSH)
+                .forEach(stock -> writers.put(stock.name(), stock));
+        List<Stock> total = new ArrayList<>();
+        for (Stock stock : later) {
+            if (stock.kind() == End.Kind.CELL) {
+                total.add(stock);
+            } else if (stock.kind() == End.Kind.POP) {
+                Stock writer = writers.remove(stock.name());
+                long coming = writer == null ? 0 : Math.min(writer.items(), end(writer) - end(stock));
+                total.add(buffer(stock, stock.items() + Math.max(0, coming)));
+            }
+        }
+        writers.values().forEach(writer -> total.add(buffer(writer, writer.items())));
+        return total;
+    }
+
+    private static long end(Stock stock) {
+        return stock.front() + stock.items();
+    }
+
+    private static Stock buffer(Stock half, long items) {
+        return new Stock(End.Kind.POP, half.name(), Math.max(0, items), 0, half.front());
+    }
+}
