@@ -35,10 +35,16 @@ final class Judge {
     private final Colouring.Mark assumed = new Colouring.Mark();
     private final IntList losers = new IntList();
 
+    /** Those of the reasons for which a high input cannot flow. */
+    private final IntSet priorityReasons;
+
+    private boolean lenient;
+
     Judge(Circuit circuit, Ends ends, Decision.Preferences preferences, Effort effort) {
         this.circuit = circuit;
         view = new View.Possible(circuit, ends);
         reasons = new IntSet(circuit.ends);
+        priorityReasons = new IntSet(circuit.ends);
         rivals = new Search(
                 circuit,
                 view,
@@ -51,6 +57,8 @@ final class Judge {
     int objection(Colouring candidate, Leniency leniency) {
         reasons.clear();
         losers.clear();
+        priorityReasons.clear();
+        lenient = false;
         for (int change = 0; change < candidate.changes(); change++) {
             int atom = candidate.drawnIn(change);
             if (atom == Circuit.NONE) {
@@ -64,7 +72,20 @@ final class Judge {
                 return atom;
             }
         }
+        for (int i = 0; i < reasons.size(); i++) {
+            priorityReasons.add(reasons.get(i));
+        }
         return losers.isEmpty() ? Circuit.NONE : needlessLoser(candidate);
+    }
+
+    /** Whether the last acquittal says only that there is no rival, and so would stand with fewer requests. */
+    boolean foundNoRival() {
+        return !lenient;
+    }
+
+    /** Whether the last acquittal needs the end to pass over a high input. */
+    boolean decidesPriority(int end) {
+        return priorityReasons.contains(end);
     }
 
     /** Whether every terminal is as it seems, so that a rival which may exist does exist. */
@@ -106,6 +127,7 @@ final class Judge {
             return false;
         }
         // These cases are rare, and rest on the region as a whole.
+        lenient = true;
         IntStream.range(0, circuit.ends).filter(view::known).forEach(reasons::add);
         return true;
     }

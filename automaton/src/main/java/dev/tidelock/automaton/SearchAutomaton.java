@@ -35,6 +35,7 @@ final class SearchAutomaton implements Automaton {
     private final @Nullable Overruled overruled;
     private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
+    private @Nullable Sieves sieves;
 
     SearchAutomaton(List<Fragment> fragments, Ends ends) {
         this.ends = ends;
@@ -111,6 +112,13 @@ final class SearchAutomaton implements Automaton {
         return explainer;
     }
 
+    private Sieves sieves() {
+        if (sieves == null) {
+            sieves = new Sieves(circuit);
+        }
+        return sieves;
+    }
+
     private OlderReaders olderReaders() {
         if (olderReaders == null) {
             Search probe = new Search(circuit, view, preferences, true, effort);
@@ -185,7 +193,7 @@ final class SearchAutomaton implements Automaton {
             return true;
         }
         if (allKnown && new Stalemate(search, judge, effects).resolve(overruled.loose, step)) {
-            addReasons(judge, step);
+            addReasons(judge, false, step);
             return true;
         }
         return false;
@@ -216,7 +224,10 @@ final class SearchAutomaton implements Automaton {
             }
             int objection = judge.objection(candidate, leniency);
             if (objection == Circuit.NONE) {
-                addReasons(judge, step);
+                if (step.wantsOptions() && judge.foundNoRival()) {
+                    new OptionalTakes(search.flow).addTo(step, judge);
+                }
+                addReasons(judge, judge.foundNoRival(), step);
                 return true;
             }
             overruled.noteRival(objection);
@@ -252,7 +263,7 @@ final class SearchAutomaton implements Automaton {
                 || (effects.isTooLarge(search.flow, step) && effects.refuseAsTooLarge(search.flow, step));
     }
 
-    private void addReasons(Judge verdict, Step step) {
+    private void addReasons(Judge verdict, boolean maySieve, Step step) {
         if (verdict.reasons.size() == 0) {
             return;
         }
@@ -260,8 +271,9 @@ final class SearchAutomaton implements Automaton {
         for (int i = 0; i < verdict.reasons.size(); i++) {
             int end = verdict.reasons.get(i);
             // A use vouches for all that can be read at any other kind of end.
-            if (!changed.contains(end) || circuit.end(end).kind() == End.Kind.PUT) {
-                step.relyOn(end);
+            boolean put = circuit.end(end).kind() == End.Kind.PUT;
+            if (!changed.contains(end) || put) {
+                step.relyOn(end, put && maySieve ? sieves().of(end) : null);
             }
         }
     }

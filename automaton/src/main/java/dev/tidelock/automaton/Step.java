@@ -1,13 +1,19 @@
 package dev.tidelock.automaton;
 
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A step that the automaton found, told by its effect on ends. It is overwritten by the next search. */
 public final class Step {
     /** The most that a step's expressions may make, and that it may give to ends. It has to fit one log record. */
     public static final int MOST_BYTES = 64 << 20;
+
+    record Option(int end, Value item) {}
 
     private int[] ends = new int[8];
     private int[] choices = new int[8];
@@ -16,12 +22,24 @@ public final class Step {
     private final IntList reasons = new IntList();
     private final IntList partners = new IntList();
     private final IntList partnerChoices = new IntList();
+    private final Map<Integer, Value> options = new HashMap<>(0);
+    private final List<@Nullable Sieve> sieves = new ArrayList<>(0);
+    private boolean wantsOptions;
     private @Nullable String refusal;
     private long mostGivenBytes = MOST_BYTES;
 
     /** Has later searches give ends less than {@link #MOST_BYTES} of computed values, since no more would fit. */
     public void limit(long bytes) {
         mostGivenBytes = Math.min(bytes, MOST_BYTES);
+    }
+
+    /** Has later searches find {@linkplain #optionalItem optional takes}, or not. */
+    public void wantOptions(boolean wanted) {
+        wantsOptions = wanted;
+    }
+
+    boolean wantsOptions() {
+        return wantsOptions;
     }
 
     long mostGivenBytes() {
@@ -59,6 +77,19 @@ public final class Step {
         return reasons.get(index);
     }
 
+    /** For a reason that is a put port: the step is also allowed with any items there that do not pass this, or none. */
+    public @Nullable Sieve sieve(int index) {
+        return sieves.get(index);
+    }
+
+    /**
+     * For a take port that the step uses or relies on: if not null, the step may give it this item when a take waits, and lose
+     * the item when none does. That holds for all such ports at once.
+     */
+    public @Nullable Value optionalItem(int end) {
+        return options.isEmpty() ? null : options.get(end);
+    }
+
     /**
      * If the step sets an item aside: how many other ends would have fired with that item. They stay as they are, but the
      * item is at fault only if those sources have their items, those cells their contents and those sinks room.
@@ -85,6 +116,8 @@ public final class Step {
         Arrays.fill(values, 0, uses, null);
         uses = 0;
         reasons.clear();
+        sieves.clear();
+        options.clear();
         partners.clear();
         partnerChoices.clear();
         refusal = null;
@@ -101,8 +134,13 @@ public final class Step {
         values[uses++] = value;
     }
 
-    void relyOn(int end) {
+    void addOption(Option option) {
+        options.put(option.end(), option.item());
+    }
+
+    void relyOn(int end, @Nullable Sieve sieve) {
         reasons.add(end);
+        sieves.add(sieve);
     }
 
     void addPartner(int end, int choice) {

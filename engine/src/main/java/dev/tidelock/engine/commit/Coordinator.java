@@ -113,19 +113,25 @@ public final class Coordinator {
         return round;
     }
 
+    public boolean wantsOptions() {
+        return looks.wantsOptions();
+    }
+
     public void addStep(Round round, List<Hold> holds) {
         bytesInFlight -= round.bytes;
         long heldBefore = round.heldBytes();
         boolean mayRelyOnAbsence = false;
+        boolean hasOptions = false;
         for (Hold hold : holds) {
             LiveEnd end = hold.end();
             mayRelyOnAbsence |= Sight.mayBeAbsence(hold);
+            hasOptions |= hold.optional() && !end.definition.lossy();
             if (end.isHeld() && end.lastRound != round.id.number()) {
                 round.predecessors.add(requireNonNull(undecided.get(end.lastRound)));
             }
         }
         round.add(holds);
-        looks.stepAdded(round, mayRelyOnAbsence);
+        looks.stepAdded(round, mayRelyOnAbsence, hasOptions);
         bytesInFlight += round.bytes;
         region.part.rounds.add(round.heldBytes() - heldBefore);
         round.steps++;
@@ -268,6 +274,7 @@ public final class Coordinator {
         round.holds.subList(0, committedHolds).clear();
         if (round.isCutShort()) {
             context.count(round.prefix == 0 ? Counter.ABORTED_ROUNDS : Counter.SHORT_PREFIXES);
+            looks.fellShort();
             fall(round);
         }
     }

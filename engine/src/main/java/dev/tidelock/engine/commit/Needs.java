@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
@@ -9,8 +10,11 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what one round needs of this fragment against its real state. Safety rests on this, never on offers. */
@@ -20,6 +24,7 @@ final class Needs {
     private final Chain chain;
     private final List<Messages.Item> items;
     private final @Nullable Value[] values;
+    private final Map<OwnEnd, Sieve> sieves = new HashMap<>(0);
 
     Needs(Region region, RoundId round, List<Messages.Item> items) {
         this.region = region;
@@ -50,6 +55,15 @@ final class Needs {
     private @Nullable Hold hold(OwnEnd end, Messages.Need need) {
         int step = need.getStep();
         long stepId = need.getStepId();
+        if (need.getOptional()) {
+            return end.first() != null || end.isKnown() ? end.sink(step, stepId, value(need)) : null;
+        }
+        if (need.getSieved()) {
+            Sieve sieve = sieves.computeIfAbsent(end, _ -> Json.read(need.getSieve(), Sieve.class));
+            boolean holds = end.isCertain()
+                    && (end.digest() == need.getExpected() || end.sifting(sieve).isClear());
+            return holds ? Hold.reason(end, step, stepId, sieve) : null;
+        }
         if (need.getReason()) {
             // A cell's digest is of what the rounds before this one leave in it.
             boolean holds = (end.kind() == End.Kind.CELL || end.isCertain()) && end.digest() == need.getExpected();

@@ -15,8 +15,8 @@ import java.util.Map;
  * times are on the coordinator's clock of {@code Context.ticket}.
  */
 final class OneInstant {
-    /** Requests that come and go between two looks cannot be held, so they may put a round off only so often. */
-    private static final int MOST_FUTILE_LOOKS = 4;
+    /** A round that has asked so often and bound nothing gives way to other steps. */
+    private static final int MOST_FUTILE_LOOKS = 16;
 
     private record Absence(int firstStep, long askedTicket) {}
 
@@ -32,7 +32,7 @@ final class OneInstant {
     /** No look before this counts, at any fragment. */
     private long floorTicket;
 
-    private int stirredLooks;
+    private int futileLooks;
 
     OneInstant(long plannedTicket) {
         this.plannedTicket = plannedTicket;
@@ -47,9 +47,15 @@ final class OneInstant {
         if (absences.put(piece, new Absence(look.getFirstAbsence(), askedTicket)) == null) {
             // The other clock may run faster.
             noteChange(piece, nowTicket - look.getQuietNanos() / 2);
-        } else if (look.getBound() || (look.getStirred() && stirredLooks++ < MOST_FUTILE_LOOKS)) {
+        } else if (look.getBound() || look.getStirred()) {
             revisions.put(piece, nowTicket);
+            futileLooks = look.getBound() ? 0 : futileLooks;
         }
+    }
+
+    /** Counts one more asking of the fragments, and returns whether it is worth making. */
+    boolean mayAskAgain() {
+        return futileLooks++ < MOST_FUTILE_LOOKS;
     }
 
     /** Its steps take effect after those of a round that holds some of the same ends. */

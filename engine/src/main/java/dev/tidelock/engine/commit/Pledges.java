@@ -153,7 +153,7 @@ final class Pledges {
 
     /** Whether the coordinator can write down the hold's effect. What a lossy sink does is settled only here. */
     private static boolean isKnownToCoordinator(Hold hold) {
-        return hold.role() == Hold.Role.USE && hold.end() instanceof PortEnd port && !port.definition.lossy();
+        return hold.role() == Hold.Role.USE && hold.end() instanceof PortEnd && !hold.optional();
     }
 
     /** No other coordinator's round holds the port, so a pledge to another can end. */

@@ -10,9 +10,11 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -81,6 +83,9 @@ public final class Round {
 
     /** It has given up its reservations, so that a silent participant keeps nobody else from a sink. */
     boolean overdue;
+
+    /** The ends whose sieves its shares have. */
+    private final Set<LiveEnd> sieved = new HashSet<>(0);
 
     private long ownBytes;
     private @Nullable Value lastOwnValue;
@@ -198,7 +203,11 @@ public final class Round {
         if (lane != null) {
             need.setLane(lane.id).setIndex(hold.index());
         }
-        if (hold.role() == Hold.Role.REASON) {
+        need.setOptional(hold.optional()).setSieved(hold.sieve() != null);
+        if (hold.sieve() != null && sieved.add(end)) {
+            need.setSieve(Json.write(hold.sieve()));
+        }
+        if (hold.role() == Hold.Role.REASON && !hold.optional()) {
             if (lane == null) {
                 return need.setReason(true).setExpected(end.digest()).build();
             }

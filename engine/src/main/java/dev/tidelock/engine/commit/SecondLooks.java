@@ -28,6 +28,9 @@ final class SecondLooks {
     private boolean nextGoesAlone;
     private @Nullable Round alone;
 
+    /** A round has fallen short, perhaps since takes behind a lossy have come or gone. */
+    private boolean wantsOptions;
+
     SecondLooks(Region region, Topology topology, Relay relay) {
         this.topology = topology;
         this.region = region;
@@ -40,10 +43,20 @@ final class SecondLooks {
         return alone != null;
     }
 
-    void stepAdded(Round round, boolean mayRelyOnAbsence) {
+    /** Whether the next step that has optional takes should leave them to their fragments, and so go alone. */
+    boolean wantsOptions() {
+        return wantsOptions;
+    }
+
+    void fellShort() {
+        wantsOptions = true;
+    }
+
+    void stepAdded(Round round, boolean mayRelyOnAbsence, boolean hasOptions) {
         needed |= mayRelyOnAbsence;
-        if (mayRelyOnAbsence && nextGoesAlone) {
+        if (hasOptions || (mayRelyOnAbsence && nextGoesAlone)) {
             nextGoesAlone = false;
+            wantsOptions = false;
             alone = round;
         }
     }
@@ -88,6 +101,10 @@ final class SecondLooks {
         if (due.stream().anyMatch(piece -> topology.piece(piece.shard()) != piece)) {
             // It has been lost since it voted.
             round.prefix = 0;
+        }
+        if (!due.isEmpty() && !round.instant.mayAskAgain()) {
+            round.prefix = 0;
+            nextGoesAlone = true;
         }
         if (due.isEmpty() || round.prefix == 0) {
             return true;

@@ -1,9 +1,13 @@
 package dev.tidelock.engine.commit;
 
+import dev.tidelock.automaton.Sieve;
+import dev.tidelock.engine.end.History;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Sifting;
+import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
@@ -22,9 +26,17 @@ final class Sight {
     /** The outcome of looking again. The round's steps before {@code prefix} still stand. */
     record Finding(int prefix, Messages.Look look) {}
 
-    private record State(int stirs, int advances, long digest) {
+    private record State(int stirs, int lastingStirs, int advances, long digest) {
         static State of(LiveEnd end) {
-            return new State(end.history.stirs, end.history.advances, end.digest());
+            History history = end.history;
+            return new State(history.stirs, history.stirs - history.fleetingStirs, history.advances, end.digest());
+        }
+    }
+
+    private record Rivals(Sifting sifting, int count) {
+        static Rivals of(LiveEnd end, Sieve sieve) {
+            Sifting sifting = end.sifting(sieve);
+            return new Rivals(sifting, sifting.rivals());
         }
     }
 
@@ -34,6 +46,7 @@ final class Sight {
     private final List<Hold> holds;
 
     private final Map<LiveEnd, State> states = new HashMap<>(0);
+    private final Map<LiveEnd, Rivals> rivals = new HashMap<>(0);
 
     Sight(RoundId round, List<Hold> holds) {
         this.round = round;
@@ -43,7 +56,8 @@ final class Sight {
     /** Whether the step may rely on there being no further request at a port. */
     static boolean mayBeAbsence(Hold hold) {
         LiveEnd end = hold.end();
-        return end.kind().port() && (isWholeEnd(hold) || (end.definition.lossy() && !end.piece.isOwn()));
+        return end.kind().port()
+                && (isWholeEnd(hold) || hold.optional() || (end.definition.lossy() && !end.piece.isOwn()));
     }
 
     /** To be called when the holds have been acquired. Null if the coordinator knew all that they rest on. */
@@ -57,7 +71,7 @@ final class Sight {
             }
             if (isWholeEnd(hold)) {
                 since = Math.max(since, end.history.unchangedSince(nowTicket));
-            } else if (end.definition.lossy() && lane != null) {
+            } else if (hold.optional() && lane != null) {
                 since = Math.max(since, Math.max(end.history.usedTicket, lane.thereSince(hold.index(), nowTicket)));
             }
         }
@@ -81,9 +95,11 @@ final class Sight {
                 continue;
             }
             OwnEnd end = (OwnEnd) hold.end();
-            boolean same = state.stirs == then.stirs;
-            if (end.isKnown() && (same || (state.advances == then.advances && state.digest == then.digest))) {
-                stirred |= !same;
+            Sieve sieve = hold.sieve();
+            boolean same = state.stirs == then.stirs
+                    || (sieve != null && Rivals.of(end, sieve).equals(rivals.get(end)));
+            if (end.isKnown() && (same || isBack(hold, then, state))) {
+                stirred |= !same && state.lastingStirs != then.lastingStirs;
             } else if (mayBind && canBind(hold)) {
                 Hold use = end.sink(hold.step(), hold.stepId(), hold.value());
                 end.acquire(use, Chain.of(round), round.number());
@@ -94,23 +110,43 @@ final class Sight {
                 prefix = hold.step();
             }
         }
+        if (stirred) {
+            states.keySet().forEach(end -> ((PortEnd) end).linger());
+        }
         return new Finding(
                 prefix, remember().setBound(bound).setStirred(stirred).build());
+    }
+
+    /** Whether all that has come against the absence has gone unserved. */
+    private static boolean isBack(Hold absence, State then, State now) {
+        Sieve sieve = absence.sieve();
+        return now.advances == then.advances
+                && (now.digest == then.digest
+                        || (sieve != null && absence.end().sifting(sieve).isClear()));
     }
 
     /** A take is bound only by the last round that holds its port, so that a client's takes stay in order. */
     private boolean canBind(Hold loss) {
         LiveEnd end = loss.end();
-        return loss.value() != null && end.first() != null && end.lastRound == round.number() && !end.isBlocked();
+        return loss.value() != null
+                && end.first() != null
+                && end.reserved == 0
+                && end.lastRound == round.number()
+                && !end.isBlocked();
     }
 
     private Messages.Look.Builder remember() {
         states.clear();
+        rivals.clear();
         int first = Round.WHOLE;
         for (Hold hold : holds) {
             if (isAbsence(hold)) {
                 first = Math.min(first, hold.step());
                 states.computeIfAbsent(hold.end(), State::of);
+                Sieve sieve = hold.sieve();
+                if (sieve != null) {
+                    rivals.computeIfAbsent(hold.end(), end -> Rivals.of(end, sieve));
+                }
             }
         }
         return Messages.Look.newBuilder().setFirstAbsence(first);

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param index in the lane
  * @param step the place of the step in its run
  * @param value what a source gives, a sink gets or a cell becomes
+ * @param optional at a sink behind a lossy: the sink's own fragment settles whether the item is given or lost, and to whom
+ * @param sieve at a put port that is a reason: only the items that pass it matter
  */
 public record Hold(
         LiveEnd end,
@@ -21,7 +24,9 @@ public record Hold(
         int step,
         long stepId,
         @Nullable Value value,
-        @Nullable String refusal) {
+        @Nullable String refusal,
+        boolean optional,
+        @Nullable Sieve sieve) {
     public enum Role {
         /** The step uses the end, in the order of the holds. */
         USE,
@@ -29,6 +34,28 @@ public record Hold(
         REASON,
         /** The step has reserved room at its coordinator's own sink. Whose room it is, is settled with the decision. */
         ROOM
+    }
+
+    public Hold(
+            LiveEnd end,
+            Role role,
+            @Nullable Lane lane,
+            long index,
+            int step,
+            long stepId,
+            @Nullable Value value,
+            @Nullable String refusal) {
+        this(end, role, lane, index, step, stepId, value, refusal, false, null);
+    }
+
+    /** Relies on the whole end. */
+    public static Hold reason(LiveEnd end, int step, long stepId, @Nullable Sieve sieve) {
+        return new Hold(end, Role.REASON, null, 0, step, stepId, null, null, false, sieve);
+    }
+
+    public static Hold optional(
+            LiveEnd end, Role role, @Nullable Lane lane, int step, long stepId, @Nullable Value value) {
+        return new Hold(end, role, lane, lane == null ? 0 : lane.cursor, step, stepId, value, null, true, null);
     }
 
     /** A use of the first free position of a lane, or of an end without lanes. */

@@ -87,7 +87,7 @@ public abstract class Lane {
         long before = cursor;
         recount();
         if (wasFree != isFree() || (wasFree && before != cursor)) {
-            end.history.stirs++;
+            end.stirred(this);
         }
         if (wasFree != isFree()) {
             if (wasFree) {

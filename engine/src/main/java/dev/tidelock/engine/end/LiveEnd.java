@@ -1,5 +1,6 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
@@ -72,6 +73,7 @@ public abstract class LiveEnd {
     private @Nullable Lane first;
     private @Nullable Lane last;
     private @Nullable Value heldContent;
+    private @Nullable Sifting sifting;
 
     // A search asks for the choices in order, so it goes on from the last.
     private @Nullable Lane chosen;
@@ -181,6 +183,14 @@ public abstract class LiveEnd {
         return digest;
     }
 
+    /** A put port follows one sieve at a time. */
+    public Sifting sifting(Sieve sieve) {
+        if (sifting == null || !sifting.sieve.equals(sieve)) {
+            sifting = new Sifting(this, sieve);
+        }
+        return sifting;
+    }
+
     public static long fingerprint(@Nullable Value value) {
         return value == null ? 0 : value.fingerprint();
     }
@@ -212,6 +222,9 @@ public abstract class LiveEnd {
             case USE -> uses--;
             case REASON -> reasons--;
             case ROOM -> reserved--;
+        }
+        if (sifting != null && reasons == 0) {
+            sifting.forgetArrivals();
         }
         if (!happened && hold.role() != Hold.Role.ROOM) {
             broken = true;
@@ -245,6 +258,14 @@ public abstract class LiveEnd {
     public void changed() {
         region.wake(this);
         region.report(this);
+    }
+
+    /** The lane's first free position has come or gone other than by a step. */
+    void stirred(Lane lane) {
+        history.stirs++;
+        if (sifting != null && reasons > 0 && lane.isFree()) {
+            sifting.arrived(lane.item(lane.cursor));
+        }
     }
 
     void list(Lane lane) {

@@ -69,11 +69,9 @@ public abstract class OwnEnd extends LiveEnd {
         return first() != null && !broken && (owner == null || owner.equals(Chain.of(round)));
     }
 
-    /** The hold with which a step gives this sink an item now: a lossy sink without room drops it. */
+    /** The hold with which a step gives this sink an item now: one behind a lossy drops it if it has no room. */
     public Hold sink(int step, long stepId, @Nullable Value value) {
-        return first() == null
-                ? Hold.of(this, Hold.Role.REASON, step, stepId, value)
-                : Hold.use(this, first(), step, stepId, value, null);
+        return Hold.optional(this, first() == null ? Hold.Role.REASON : Hold.Role.USE, first(), step, stepId, value);
     }
 
     public Effect.Use effect(Hold hold) {

@@ -61,7 +61,7 @@ final class Finder {
     }
 
     /** Returns whether {@link #step} is a step that is allowed now. If a search is going on, the region runs again after it. */
-    boolean next() {
+    boolean next(boolean withOptions) {
         if (isSearching()) {
             return false;
         }
@@ -77,6 +77,7 @@ final class Finder {
         if (allowance.renew(view).covers(0) && !slow) {
             try {
                 step.limit(region.part.budget.stepBytes());
+                step.wantOptions(withOptions);
                 boolean found = view.automaton.next(step, allowance);
                 place.leave();
                 return found;
@@ -86,6 +87,7 @@ final class Finder {
         }
         // The last step's values must not stay alive while the region waits behind many others.
         step = new Step();
+        step.wantOptions(withOptions);
         if (place.enter()) {
             searchAside();
         }

@@ -43,7 +43,7 @@ final class Planner {
     boolean plan(View view) {
         Step step = view.finder.step;
         for (int planned = 0; planned < STEPS_AT_A_TIME; planned++) {
-            if (!coordinator.hasRoom() || region.isResting() || !view.finder.next()) {
+            if (!coordinator.hasRoom() || region.isResting() || !view.finder.next(coordinator.wantsOptions())) {
                 return false;
             }
             if (view.hasShortcuts && leavesToChild(view)) {
@@ -119,7 +119,12 @@ final class Planner {
             holds.add(hold(view, use, round.steps, stepId, true));
         }
         for (int reason = 0; reason < step.reasons(); reason++) {
-            holds.add(Hold.of(view.end(step.reason(reason)), Hold.Role.REASON, round.steps, stepId, null));
+            LiveEnd end = view.end(step.reason(reason));
+            Value lost = step.optionalItem(step.reason(reason));
+            holds.add(
+                    lost == null
+                            ? Hold.reason(end, round.steps, stepId, step.sieve(reason))
+                            : Hold.optional(end, Hold.Role.REASON, null, round.steps, stepId, lost));
         }
         for (int partner = 0; partner < step.partners(); partner++) {
             int end = step.partner(partner);
@@ -137,10 +142,14 @@ final class Planner {
         Step step = view.finder.step;
         LiveEnd end = view.end(step.end(use));
         Value value = step.value(use);
+        boolean optional = step.optionalItem(step.end(use)) != null;
         if (end.kind().sink() && end instanceof OwnEnd own) {
-            return inRound && !end.definition.lossy()
+            return inRound && !end.definition.lossy() && !(optional && end.reserved == 0)
                     ? Hold.of(end, Hold.Role.ROOM, place, stepId, value)
                     : own.sink(place, stepId, value);
+        }
+        if (optional) {
+            return Hold.optional(end, Hold.Role.USE, null, place, stepId, value);
         }
         Lane lane = view.finder.lane(step.end(use), step.choice(use));
         return Hold.use(end, lane, place, stepId, value, step.refusal());

@@ -125,6 +125,15 @@ public final class ClientLane extends Lane {
         notePlace();
     }
 
+    /** @param fleeting whether all that has come or gone is a request that did not wait */
+    void refresh(boolean fleeting) {
+        if (fleeting) {
+            port.history.stirFleetingly(this::refresh);
+        } else {
+            refresh();
+        }
+    }
+
     @Override
     public void backdateTo(long earlier) {
         super.backdateTo(earlier);
@@ -147,7 +156,7 @@ public final class ClientLane extends Lane {
             waiting.cancel(session, seq);
         }
         session.noteWaiting(seq);
-        refresh();
+        refresh(timeoutNanos == 0);
         part.noteActivity();
         if (value != null && port.onPut != null) {
             port.onPut.run();

@@ -19,15 +19,19 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
 public final class PortEnd extends OwnEnd {
+    private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final SavingPorts savingPorts;
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
     private int lanesAside;
+    private long lingersUntilNanos = Long.MIN_VALUE;
 
     final Generations generations;
 
@@ -137,6 +141,26 @@ public final class PortEnd extends OwnEnd {
         noteRelease();
     }
 
+    /**
+     * Requests here have been too brief for a round. Until one commits, they outstay their timeouts a little, so that a look
+     * finds them and a step can serve them.
+     */
+    public void linger() {
+        lingersUntilNanos = region.context.nowNanos + LINGER_NANOS;
+    }
+
+    /** No step may pass over the requests here, so those too brief for a round would stop every step. */
+    @Override
+    public void needRefused() {
+        if (savesRequests()) {
+            linger();
+        }
+    }
+
+    boolean lingers() {
+        return region.context.nowNanos < lingersUntilNanos;
+    }
+
     public boolean hasLanesAside() {
         return lanesAside > 0;
     }
@@ -163,6 +187,9 @@ public final class PortEnd extends OwnEnd {
                 bringBackIfReleased(lane);
                 return;
             }
+        }
+        if (happened && hold.role() != Hold.Role.ROOM) {
+            lingersUntilNanos = Long.MIN_VALUE;
         }
         super.release(hold, happened);
     }

@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class Request {
     private static final long ANY_SEQ = -1;
 
+    /** Why it has expired. */
+    enum Expiry {
+        CANCELLED,
+        /** Its timeout was 0. */
+        AT_ONCE,
+        WAITED
+    }
+
     private record Timeout(PortSession session, long nanos, Timers.Timer timer) {}
 
     final long seq;
@@ -27,6 +35,8 @@ final class Request {
     boolean expired;
 
     long expiredNanos;
+
+    Expiry expiry = Expiry.CANCELLED;
 
     /** The last to ask, if it has asked only for a refusal. */
     @Nullable

@@ -22,6 +22,9 @@ final class Timeouts {
     /** How much of that it may wait for its region to get the time to look at it. */
     private static final long LOOK_NANOS = GRACE_NANOS / 3;
 
+    /** How much of it a request may stay at a port that {@linkplain PortEnd#linger lingers}. */
+    private static final long LINGER_NANOS = 2 * GRACE_NANOS / 3;
+
     /** How long a reader whose take has timed out is expected to ask again. */
     private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -48,7 +51,10 @@ final class Timeouts {
     /** Only the last asker's timeout refuses a request. An earlier asker hears of that only if it follows soon. */
     private void timeOut(PortSession session, Request request) {
         if (request.sessions().isEmpty() || request.sessions().getLast() == session) {
-            expire(session, request);
+            expire(
+                    session,
+                    request,
+                    request.timeoutNanos(session) == 0 ? Request.Expiry.AT_ONCE : Request.Expiry.WAITED);
         } else {
             Runnable leave = () -> giveUp(session, request, "it has been repeated, and waits on there");
             request.keep(session, 0, context.timers.after(GRACE_NANOS, leave));
@@ -83,7 +89,7 @@ final class Timeouts {
             } else if (request != null
                     && !request.isShared()
                     && request.sessions().contains(session)) {
-                expire(session, request);
+                expire(session, request, Request.Expiry.CANCELLED);
             }
         }
         if (shared) {
@@ -103,10 +109,11 @@ final class Timeouts {
         }
     }
 
-    private void expire(PortSession session, Request request) {
+    private void expire(PortSession session, Request request, Request.Expiry expiry) {
         if (isBehindGap(request.seq)) {
             giveUp(session, request, whyUnsettled(request));
         } else if (request.sessions().contains(session)) {
+            request.expiry = request.expired && expiry == Request.Expiry.WAITED ? request.expiry : expiry;
             request.expiredNanos = request.expired ? request.expiredNanos : context.nowNanos;
             request.expired = true;
             lane.sweep.schedule();
@@ -153,7 +160,10 @@ final class Timeouts {
         boolean behind = lane.port.region.isBehind();
         while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = requireNonNull(lane.waiting.get(lane.position()));
-            if ((behind && context.nowNanos < first.expiredNanos + LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
+            long overdueNanos = context.nowNanos - first.expiredNanos;
+            boolean lingers =
+                    lane.port.lingers() && first.expiry == Request.Expiry.WAITED && overdueNanos < LINGER_NANOS;
+            if (lingers || (behind && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;
             }
@@ -166,7 +176,7 @@ final class Timeouts {
             lane.part.write(refusal);
             context.count(Counter.REFUSALS);
             lane.settled(seq, refusal, false);
-            lane.refresh();
+            lane.refresh(first.expiry == Request.Expiry.AT_ONCE && overdueNanos == 0);
             lane.port.changed();
             if (lane.port.kind() == End.Kind.TAKE) {
                 lane.port.region.polledUntilNanos = context.nowNanos + POLL_NANOS;
@@ -179,7 +189,7 @@ final class Timeouts {
         for (long seq = firstSeq; seq <= lastSeq; seq++) {
             Request request = lane.waiting.get(seq);
             if (request != null && request.sessions().contains(asker)) {
-                expire(asker, lane.waiting.own(seq));
+                expire(asker, lane.waiting.own(seq), Request.Expiry.WAITED);
                 if (seq < lane.waiting.gap() && !lane.part.account.hasRoomToWait(false)) {
                     long next = seq + 1;
                     Timers.Timer timer = context.timers.after(LOOK_NANOS / 10, () -> expireRun(asker, next, lastSeq));

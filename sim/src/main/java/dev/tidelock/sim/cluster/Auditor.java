@@ -210,7 +210,9 @@ final class Auditor {
                 || (before.reason()
                         && !after.reason()
                         && end.kind() == End.Kind.TAKE
-                        && end.lossy()
+                        && (end.lossy()
+                                || part.part().savingPorts() == null
+                                || part.part().savingPorts().contains(end.name()))
                         && before.step() == after.step()
                         && after.use().value() != null
                         && before.use().end() == after.use().end()

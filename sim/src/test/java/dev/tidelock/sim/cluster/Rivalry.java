@@ -44,7 +44,6 @@ final class Rivalry {
     private final long seed;
     private final SplittableRandom random;
     private final String shape;
-    private final Map<String, Integer> shards = new TreeMap<>();
     private final Map<String, Service> patients = new TreeMap<>();
     private final List<Runnable> traffic = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
@@ -56,12 +55,7 @@ final class Rivalry {
         List<String> shapes = random.nextBoolean() ? PAIRS : WIDE;
         this.shape = shapes.get(random.nextInt(shapes.size()));
         Connector connector = Scenario.compile(shape);
-        int count = 2 + random.nextInt(3);
-        connector.nodes().stream()
-                .filter(node -> !node.contains("/"))
-                .forEach(node -> shards.put(node, random.nextInt(count)));
-        this.cluster = new Lockstep(connector, shards);
-        spread(shards.values().stream().distinct().sorted().toList());
+        this.cluster = scatter(connector, random, notes);
         connector.ports().forEach(port -> addClients(port.name()));
     }
 
@@ -72,10 +66,19 @@ final class Rivalry {
         patients.forEach((port, patient) -> waits.put(port, patient.longestGapMillis(0)));
         return waits.values().stream().allMatch(wait -> wait <= LONGEST_WAIT_MILLIS)
                 ? Optional.empty()
-                : Optional.of("seed %d waits %s: %s at %s, %s".formatted(seed, waits, shape, shards, notes));
+                : Optional.of("seed %d waits %s: %s, %s".formatted(seed, waits, shape, notes));
     }
 
-    private void spread(List<Integer> used) {
+    /** Places the connector on shards with unequal round trips. */
+    static Lockstep scatter(Connector connector, SplittableRandom random, List<String> notes) {
+        int count = 2 + random.nextInt(3);
+        Map<String, Integer> shards = new TreeMap<>();
+        connector.nodes().stream()
+                .filter(node -> !node.contains("/"))
+                .forEach(node -> shards.put(node, random.nextInt(count)));
+        notes.add(shards.toString());
+        Lockstep cluster = new Lockstep(connector, shards);
+        List<Integer> used = shards.values().stream().distinct().sorted().toList();
         for (int from : used) {
             for (int to : used.subList(0, used.indexOf(from))) {
                 int roundTrip = random.nextInt(3) == 0 ? 0 : random.nextInt(LONGEST_ROUND_TRIP_MILLIS + 1);
@@ -83,6 +86,7 @@ final class Rivalry {
                 notes.add("%d-%d %d ms".formatted(to, from, roundTrip));
             }
         }
+        return cluster;
     }
 
     private void addClients(String port) {

@@ -69,10 +69,14 @@ final class Service implements Caller {
 
     /** Sends a request with a timeout, unless one is open. */
     void poll(long timeoutMillis) {
+        poll(timeoutMillis, item(0));
+    }
+
+    void poll(long timeoutMillis, Value item) {
         if (operation != null && sent == settled) {
             session.done(settled);
             if (operation == Operation.PUT) {
-                session.put(++sent, item(0), timeoutMillis * Clock.MILLISECOND);
+                session.put(++sent, item, timeoutMillis * Clock.MILLISECOND);
             } else {
                 session.take(++sent, timeoutMillis * Clock.MILLISECOND);
             }

@@ -2,15 +2,20 @@ package dev.tidelock.sim.semantics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Sieve;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Value;
 import dev.tidelock.sim.semantics.World.Effect;
 import dev.tidelock.verify.reference.Reference;
+import dev.tidelock.verify.reference.Request;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,6 +41,66 @@ class AgreementTest {
     void aStepIsAllowedWhateverItDidNotRelyOn() {
         cases.run(CASES, this::runWithDoubts);
         assertThat(cases.seen()).contains("step", "step with reasons", "other world");
+    }
+
+    @Test
+    void aStepIsAllowedWithOrWithoutItsOptionalTakesAndWhateverItsSievesDrop() {
+        cases.run(CASES, this::runWithLatitude);
+        assertThat(cases.seen()).contains("optional take came", "optional take went", "sifted put came");
+    }
+
+    private void runWithLatitude(Connector connector, Random random) {
+        Deployment deployment = new Deployment(connector, random);
+        World world = new World(deployment, deployment.reference.initial(), List.of());
+        Step step = new Step();
+        step.wantOptions(true);
+        for (int round = 0; round < ROUNDS; round++) {
+            for (int i = 0; i < connector.ports().size() + 1; i++) {
+                world = world.disturbed(random);
+            }
+            for (var region : deployment.regions.entrySet()) {
+                Window window = doubtfulWindow(region.getValue(), world, random);
+                if (window.automaton.next(step)) {
+                    checkLatitude(world, region.getKey(), window.ends, step, random);
+                }
+            }
+        }
+    }
+
+    private void checkLatitude(World world, int region, List<End> ends, Step step, Random random) {
+        Map<Request, Value> served = new HashMap<>(world.effect(step, ends).served());
+        List<Request> pending = new ArrayList<>(world.pending());
+        for (int end = 0; end < ends.size(); end++) {
+            Value item = step.optionalItem(end);
+            String port = ends.get(end).name();
+            if (item == null || random.nextBoolean()) {
+                continue;
+            }
+            if (served.keySet().removeIf(request -> request.port().equals(port))) {
+                cases.count("optional take went");
+                pending.removeAll(world.requests(port));
+            } else {
+                cases.count("optional take came");
+                pending.add(new Request(port, "late", null));
+                served.put(pending.getLast(), item);
+            }
+        }
+        for (int reason = 0; reason < step.reasons(); reason++) {
+            Sieve sieve = step.sieve(reason);
+            String port = ends.get(step.reason(reason)).name();
+            Value item = World.item(random);
+            if (sieve != null && !sieve.passes(item, Patience.ENDLESS)) {
+                cases.count("sifted put came");
+                pending.removeIf(put -> put.port().equals(port) && !served.containsKey(put) && random.nextBoolean());
+                pending.add(new Request(port, "late", item));
+            }
+        }
+        World other = new World(world.deployment(), world.state(), pending);
+        if (!pending.equals(world.pending())) {
+            assertThat(allowed(other, region, false))
+                    .as("planned in %s%nand fired with %s", world, pending)
+                    .contains(new Effect(served, world.effect(step, ends).next()));
+        }
     }
 
     /** The automata live through the whole run, so a seed that they fail to wake shows as a missing step. */

@@ -129,7 +129,7 @@ record World(Deployment deployment, State state, List<Request> pending) {
         return random.nextInt(3) == 0 ? null : item(random);
     }
 
-    private static Value item(Random random) {
+    static Value item(Random random) {
         return Value.json(Integer.toString(random.nextInt(7) - 1));
     }
 

@@ -1,0 +1,46 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import java.util.List;
+
+/**
+ * Tells which of a put port's items could rule a step out. An item helps a rival only by reaching a high input, a syncdrain or a
+ * rule. So one that a filter drops on each way there is as good as absent.
+ *
+ * @param ways the filters and transformers on each such way, in order
+ */
+public record Sieve(List<List<Primitive>> ways) {
+    /** An item on which an expression fails passes. It may throw {@link Patience.RanOut}. */
+    public boolean passes(Value item, Patience patience) {
+        Effort effort = new Effort();
+        effort.begin(patience);
+        try {
+            for (List<Primitive> way : ways) {
+                if (reachesEnd(way, item, effort)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (ExpressionException _) {
+            return true;
+        }
+    }
+
+    private static boolean reachesEnd(List<Primitive> way, Value item, Effort effort) throws ExpressionException {
+        Value value = item;
+        for (Primitive channel : way) {
+            if (channel instanceof Primitive.Transformer(String expression)) {
+                value = compile(expression).apply(effort, value);
+            } else if (channel instanceof Primitive.Filter(String expression)
+                    && !compile(expression).holds(effort, value)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static Expression compile(String expression) {
+        return Expressions.compile(expression, List.of(Expressions.ITEM));
+    }
+}

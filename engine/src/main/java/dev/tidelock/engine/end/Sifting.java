@@ -1,0 +1,91 @@
+package dev.tidelock.engine.end;
+
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Sieve;
+import dev.tidelock.engine.Host;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A put port's items as a {@link Sieve} sorts them, so that puts which cannot matter to a step may come and go while it relies
+ * on the port. An item for which there is no time or room counts as one that matters.
+ */
+public final class Sifting {
+    private static final int TURNS_FOR_A_LOOK = 5;
+    private static final long MOST_UNSIFTED_BYTES = 4 << 20;
+    private static final int BYTES_PER_ITEM = 64;
+
+    final Sieve sieve;
+
+    private final LiveEnd port;
+    private final List<Value> unsifted = new ArrayList<>(0);
+    private long unsiftedBytes;
+    private int rivals;
+
+    /** The fingerprints of waiting items that have not passed. */
+    private Set<Long> harmless = new HashSet<>(0);
+
+    Sifting(LiveEnd port, Sieve sieve) {
+        this.port = port;
+        this.sieve = sieve;
+    }
+
+    /** Whether no client's next item matters. */
+    public boolean isClear() {
+        Patience patience = patience();
+        Set<Long> known = harmless;
+        harmless = new HashSet<>();
+        boolean clear = true;
+        for (Lane lane = port.first(); lane != null; lane = lane.next) {
+            Value item = lane.item(lane.cursor);
+            if (known.contains(item.fingerprint()) || (clear && !matters(item, patience))) {
+                harmless.add(item.fingerprint());
+            } else {
+                clear = false;
+            }
+        }
+        return clear;
+    }
+
+    /** A count that grows when an item that matters becomes a client's next, while the port is a reason. */
+    public int rivals() {
+        if (!unsifted.isEmpty()) {
+            Patience patience = patience();
+            rivals += unsifted.stream().anyMatch(item -> matters(item, patience)) ? 1 : 0;
+            forgetArrivals();
+        }
+        return rivals;
+    }
+
+    void arrived(Value item) {
+        unsiftedBytes += BYTES_PER_ITEM + item.size();
+        if (unsiftedBytes <= MOST_UNSIFTED_BYTES) {
+            unsifted.add(item);
+        } else {
+            rivals++;
+            forgetArrivals();
+        }
+    }
+
+    void forgetArrivals() {
+        unsifted.clear();
+        unsiftedBytes = 0;
+    }
+
+    private boolean matters(Value item, Patience patience) {
+        try {
+            return patience.runsOut(0) || sieve.passes(item, patience);
+        } catch (Patience.RanOut _) {
+            return true;
+        }
+    }
+
+    private Patience patience() {
+        Host host = port.region.context.host;
+        long endNanos = host.nanos() + TURNS_FOR_A_LOOK * host.turnNanos();
+        return aheadNanos -> host.nanos() + aheadNanos > endNanos;
+    }
+}

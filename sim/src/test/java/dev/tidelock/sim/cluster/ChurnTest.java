@@ -1,0 +1,114 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that come and go stop no step across a cut, and are served where they can be. */
+class ChurnTest {
+    private static final int SUBSCRIBERS = 20;
+    private static final String DESK = """
+            (in, low, routine, out) {
+              filter<"value <= 0">(in, routine) filter<"value > 0">(in, high) prioritymerger(high, low, out)
+            }""";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            filter<"value == 0">(m#, o#)                       | 20  | 250 | 0
+            filter<"value == 0">(m#, o#)                       | 150 | 250 | 0
+            filter<"value == 0">(m#, o#)                       | 150 | 20  | 1
+            transformer<"value + 1">(m#, o#)                   | 60  | 100 | 1
+            sync(m#, o#) lossy(other, o#)                      | 60  | 100 | 0
+            lossy(other, m#) filter<"value == 0">(m#, o#)      | 60  | 100 | 0
+            """)
+    void pollingSubscribersStopNoBroadcast(String way, int roundTripMillis, int timeoutMillis, int offset) {
+        Lockstep cluster = new Lockstep(
+                "(in, other%s) { sync(other, spare) %s }"
+                        .formatted(
+                                forEach(i -> ", o" + i),
+                                forEach(i -> ("lossy(in, m#) " + way + " ").replace("#", "" + i))),
+                "in=0 other=0 spare=0" + forEach(i -> " m%d=%d o%d=%d".formatted(i, i % 3, i, (i + offset) % 3)));
+        cluster.spread(roundTripMillis);
+        cluster.run(1000);
+        Service writer = cluster.open("in");
+        List<Service> readers = IntStream.range(0, SUBSCRIBERS)
+                .mapToObj(i -> cluster.open("o" + i))
+                .toList();
+        SplittableRandom random = new SplittableRandom(1);
+        long startMillis = cluster.millis();
+
+        cluster.run(10_000, () -> {
+            writer.keepOpen(1);
+            readers.stream().filter(_ -> random.nextInt(250) == 0).forEach(reader -> reader.poll(timeoutMillis));
+        });
+
+        assertThat(writer.longestGapMillis(startMillis)).isLessThan(3000);
+        assertThat(readers.stream().flatMap(reader -> reader.taken.stream()))
+                .containsOnly(item(way.startsWith("transformer") ? 1 : 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "in=1 routine=1 high=0 low=0 out=0, 20",
+        "in=1 routine=1 high=0 low=0 out=0, 150",
+        "in=0 routine=0 high=0 low=1 out=1, 150",
+        "in=2 routine=0 high=0 low=1 out=0, 60"
+    })
+    void putsThatCannotFlowHighHoldUpNoLowInput(String placement, int roundTripMillis) {
+        Lockstep cluster = new Lockstep(DESK, placement);
+        Runnable churn = churn(cluster, "in");
+        cluster.spread(roundTripMillis);
+        cluster.run(2000, churn);
+        Service reader = cluster.open("out");
+
+        reader.take();
+        cluster.open("low").put(item(7));
+        cluster.run(1500, churn);
+
+        assertThat(reader.taken).containsExactly(item(7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in", "x"})
+    void aPutThatCanFlowHighIsNotMissedAmongThem(String late) {
+        Lockstep cluster = new Lockstep(
+                DESK.replace("out) {", "out, x) { lossy(low, x)"), "in=1 routine=1 high=0 low=0 out=0 x=2");
+        Runnable churn = churn(cluster, "in");
+        Service reader = cluster.open("out");
+        Service urgent = cluster.open("in", "urgent");
+        Service tap = cluster.open("x");
+        reader.take();
+        cluster.run(500, churn);
+        cluster.hostOf(late).paused = true;
+        cluster.open("low").put(item(7));
+        cluster.run(10, churn);
+        urgent.put(item(1));
+        cluster.run(10, churn);
+        tap.take();
+
+        cluster.hostOf(late).paused = false;
+        cluster.run(500, churn);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    /** 100 writers whose puts expire, with items that differ and are never positive. */
+    private static Runnable churn(Lockstep cluster, String port) {
+        List<Service> writers = IntStream.range(0, 100)
+                .mapToObj(i -> cluster.open(port, "writer " + i))
+                .toList();
+        return () -> writers.get((int) (cluster.millis() % writers.size())).poll(250, item(-cluster.millis()));
+    }
+
+    private static String forEach(IntFunction<String> text) {
+        return IntStream.range(0, SUBSCRIBERS).mapToObj(text).collect(joining());
+    }
+}
