@@ -34,12 +34,14 @@ coordinator bound a newer take of its own; and a step missed a take older than o
 | A writer with a far `lossy` shares its sink with a busy local writer; 3 s | 85 | 29 |
 
 On busy real servers, an independent model tester put 221 items in 4 s through a `sync` beside two `lossy` monitors 20 ms away, against 5,200 with 0.2.0.
-[Filters behind the `lossy`](polling-readers-stall-filtered-broadcast.md) make it worse.
+[Filters behind the `lossy`](polling-readers-stall-filtered-broadcast.md) made it worse.
 
 The third row cannot be helped without synchronised clocks. A loss at both ports needs an instant at which both lacked a take, and takes that
 interleave more finely than a round trip hide every such instant.
 
-**Still open.** A request that comes and goes between two looks leaves nothing to serve or hold. It makes the others look again, but only four times in a round,
-or two readers that poll would stop every step for ever. So requests on two shards that overlap throughout, all end unserved, and dodge every look, are
-passed over. No request that still waits is. Holding each such request from its arrival would close this for takes, but would turn the refusals of short timeouts
-into unknown outcomes, and cannot help a high put. `OneInstantTest.takesThatDodgeEveryLookArePassedOverInTheEnd` shows it, as expected to fail.
+**Requests that dodge every look.** A request that comes and goes between two looks leaves nothing to serve or hold. At first it made the others look again
+only four times in a round, so requests on two shards that overlapped throughout and all ended unserved were passed over. Now a round never commits on such a look.
+To keep it moving, the port lingers: its requests outstay their timeouts by 200 ms, so the next look finds and binds them. Binding at arrival would be wrong, since the
+coordinator may already have decided. A timeout of 0 is no change, since such a request is never saved.
+`OneInstantTest.takesThatDodgeEveryLookAreNotPassedOver` fails without this. The 16 pollers above now let 23 to 42 puts through.
+Clients on two shards that close or cancel every request between two looks can put a step off for as long as they keep that up.

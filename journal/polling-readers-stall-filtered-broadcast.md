@@ -1,9 +1,25 @@
 # Polling subscribers stall a filtered broadcast
 
-**Found by** an independent model tester who tried to break [the second looks](lossy-misses-earlier-take.md) (`faults/polling_readers_stall_filtered_broadcast.py`). It is open, and no fix has been tried.
+**Found by** an independent model tester who tried to break [the second looks](lossy-misses-earlier-take.md) (`faults/polling_readers_stall_filtered_broadcast.py`).
 
 **How it shows.** 20 subscribers, each behind a `lossy` and a `filter` and 20 ms away, take with timeouts of 250 ms. 2 to 4 puts complete in 25 s, against about 70 with 0.2.0 or without the filters.
 
-**Cause, from reading.** A take that comes during a round can be given the item only at a port right behind a `lossy`. At any other it ends the round, and the takes that the step had planned on expire meanwhile.
+**Cause.** A take that comes during a round can be given the item only at a port right behind a `lossy`. At any other it ends the round, and the takes that the step had planned on expire meanwhile.
 
-**Why the second looks stay.** Without them a step passes over a take that waits, and the item is lost to it. This only costs time.
+**Fix.** After a round has fallen short, the automaton finds the next step's *optional* takes, with the item that each would get. The step goes alone, and
+each fragment gives or loses that item as at a folded `lossy` ([architecture](../docs/architecture.md#one-instant)). A port whose requests a round has missed also lingers.
+
+| Design | Verdict |
+|---|---|
+| Fold filters into the sink when compiling | It misses a filter on another shard than its reader, a port with two publishers, and parts that are deployed already. |
+| Optional takes in every round | A mirror would not know which takes a run has used. |
+| Hold the takes that come, and amend the round's shares | It would serve any shape. Not built: it changes what a fragment has logged and voted for. |
+
+**Tests.** `ChurnTest.pollingSubscribersStopNoBroadcast` fails in five of six cases without the fix. `AgreementTest` checks optional takes against the reference.
+`StarvationTest` now draws such shapes, round trips and pollers from seeds: 134 of 900 starved before, and 17 do now.
+
+**Cost.** The script completes 73 puts, none in over 0.6 s. A refusal may come 200 ms late. A plain broadcast to busy readers is no faster:
+it needs a second look whatever its takes are bound by.
+
+**Still open.** All 17 seeds have a `lossy` that leads to a router or to two take ports. No one fragment can settle such a loss, so a step
+commits only if no take comes or goes for about two round trips. Lingering took these from 41 seeds to 17. `StarvationTest.notEvenIfALossyBranches` shows it.
