@@ -51,6 +51,11 @@ class BackedUp(ByHand):
     def put_back(self, name: str, server: int, part: str = "") -> None:
         copy(self.root / name / self.servers[server].id / part, self.servers[server].data / part)
 
+    def reseal(self, server: int) -> None:
+        """Makes the view look like the very file that the server wrote."""
+        data = self.servers[server].data
+        (data / "catalog.seal").write_text(str((data / VIEW).stat().st_ctime_ns // 1000))
+
     def lose(self, part: str) -> None:
         for server in self.servers:
             shutil.rmtree(server.data / part, ignore_errors=True)

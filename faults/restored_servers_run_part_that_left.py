@@ -5,7 +5,8 @@ A cluster of three grows to six, so that s4's shard has its copies on s4, s5 and
 queue, which then moves to s1's shard. That shard and the catalog each have at most one copy there. s4 to s6 lose their
 disks. The operator puts back their whole folders, and starts all servers, while a writer and a reader keep trying at
 s4. Each acknowledged item must be taken once. s4 to s6 start first, or with `--together` all at once, which makes it a
-race. `--control` puts back only their `groups/shard-N`.
+race. `--control` puts back only their `groups/shard-N`. `--blocks` stands for disks that are rolled back block by block,
+whose files keep their change times.
 """
 
 import signal
@@ -14,7 +15,7 @@ import time
 from backups import SEEDS, BackedUp
 from cluster import QUEUE, Answer, Verdict, background, options, require, run, say, until
 
-OPTIONS = options(control=False, together=False, tries=1)
+OPTIONS = options(control=False, together=False, blocks=False, tries=1)
 ALL = range(6)
 LATER = [3, 4, 5]
 
@@ -62,6 +63,8 @@ def case() -> Verdict:
                 cluster.put_back("end", server)
             for server in LATER:
                 cluster.put_back("backup", server, folder if OPTIONS.control else "")
+                if OPTIONS.blocks:
+                    cluster.reseal(server)
             launch(first)
             put, take = background(lambda: insist("put", "q/in", value=4)), background(lambda: insist("take", "q/out"))
             until(put.done, 8)

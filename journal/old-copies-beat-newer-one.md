@@ -11,6 +11,11 @@
 In some runs there was no `recover` to do: the copies had been overwritten by a new move. A late server probably heard of the restored catalog's higher version before its first heartbeat, and so was never asked
 for its rows. A heartbeat now also has the version with which its server started.
 
+The script still failed now and then, for three more reasons.
+- If two copies had moved, the old folders lost their leader, and nothing was offered. Two later copies now count without a leader.
+- The first late server's view could show a move under way that had long ended. Its row got a new stamp, and so beat the second server's later row. Rows now keep their first stamp for that comparison.
+- The restored catalog went on with that move, and overwrote the joiner's newer copy. It also gave out shard numbers that the others already had. It now repairs nothing until the servers that it has learned of have told it their rows or are replaced, and sends no copy to a joiner that has not.
+
 **Cost.** What the old folders acknowledged in between is lost. Two of the shard's three copies were old, so one history has to go.
 
-**Test.** `CensusTest.aCopyFromAfterTheLeadersBackupIsTheOneToRecoverFrom`, and the script.
+**Tests.** `CensusTest`, `CatalogTest.theLaterViewWinsThoughItIsHeardSecondAndHasHeardOfTheFirst`, and for the wait the script.

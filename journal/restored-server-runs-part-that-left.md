@@ -10,7 +10,12 @@
 
 **Cost.** A round trip at the first election after a restart of the cluster. It is 0.3 s if a server is silent, and 3 s if most of the catalog's are.
 
-**Still open.** Another independent model tester put back all three of the shard's servers (`faults/restored_servers_run_part_that_left.py`). The first fix asked only them. Asking the catalog's servers mends
-`--together`, but not a start of the three alone. They cannot tell that from a restart while the catalog is down, through which a shard must run.
+**All three servers.** Another independent model tester put back all three of the shard's servers, and started them before the catalog's (`faults/restored_servers_run_part_that_left.py`). Their files are then those of
+a restart while the catalog is down, through which a shard must run. Always waiting for the catalog would have broken that promise.
 
-**Test.** `RestoreTest.aServerThatIsPutBackWholeLearnsWhatHasLeftBeforeItServes`. It is a race without the fix; the script is sure.
+But a file that was copied has a new change time, which no tool can set. `catalog.seal` holds that of the view. If no copy's seal fits, the shard waits for most of the catalog's servers, and `status` says so.
+It costs one more small write at each save of the view.
+
+**No fix is possible** for three disks that are rolled back block by block and start without the catalog. Nothing that they can read differs from a restart, so one of the two promises has to go. They wait 3 s, and then serve.
+
+**Tests.** `RestoreTest.aShardWhoseServersAllStartWithoutTheCatalogServesUnlessTheyWerePutBack` and `aServerThatIsPutBackWholeLearnsWhatHasLeftBeforeItServes`. The second is a race without the fix; the script is sure.

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.admin.AdminDesk;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.NearestWitnesses;
+import dev.tidelock.cluster.control.Bearings;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.load.Audience;
@@ -47,6 +48,7 @@ final class RunningMember implements Member {
     private final WarmUps warmUps;
     private final Steward steward;
     private final Follower follower;
+    private final Bearings bearings;
     private final Directory directory;
     private final AdminDesk admin;
     private final Meter meter;
@@ -92,10 +94,12 @@ final class RunningMember implements Member {
         warmUps = new WarmUps(copies, calls, tally);
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
+        bearings = new Bearings(self.id(), calls, view, follower);
         directory = new CatalogDirectory(view, leaders, copies, follower);
         admin = new AdminDesk(self.id(), view, follower, calls, leaders, leaderCalls);
 
         controller.serve();
+        Bearings.serve(calls, folder);
         warmUps.serve();
         admin.serve(copies);
         Orders orders = new Orders(copies, leaderCalls);
@@ -112,7 +116,7 @@ final class RunningMember implements Member {
     }
 
     private void catchUp(List<String> servers, BooleanSupplier wanted, Runnable then) {
-        follower.catchUp(servers, wanted, then);
+        bearings.take(servers, wanted, then);
     }
 
     @Override

@@ -18,10 +18,13 @@ import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +68,22 @@ class RestoreTest {
             cluster.stop(server);
             Disk.LOCAL.delete(cluster.folder(server).resolve(path));
         }
+    }
+
+    /** A folder that was put back is sealed again once the catalog has answered its server. */
+    private static void awaitSeal(TestCluster cluster, String server) {
+        Path folder = cluster.folder(server);
+        TestCluster.await(
+                () -> {
+                    try {
+                        var changed = (FileTime) Files.getAttribute(folder.resolve(VIEW), "unix:ctime");
+                        return Files.readString(folder.resolve("catalog.seal"))
+                                .equals(Long.toString(changed.to(TimeUnit.MICROSECONDS)));
+                    } catch (IOException notYet) {
+                        return false;
+                    }
+                },
+                done -> done);
     }
 
     private static void put(TestCluster cluster, String connector, int seq) {
@@ -130,6 +149,38 @@ class RestoreTest {
             cluster.awaitStatus(status -> status.connectors().size() == 2);
             assertThat(take(cluster, "orders", 1)).isEqualTo("1");
             put(cluster, "invoices", 1);
+        }
+    }
+
+    @Test
+    void aViewFromAHistoryThatWasGivenUpChangesNoCatalog() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("queue", QUEUE);
+            List.of(SERVERS).forEach(cluster::stop);
+            for (String server : SERVERS) {
+                TestCluster.copy(cluster.folder(server), backupOf(server, ""));
+            }
+            cluster.start(SERVERS);
+            cluster.awaitWhole();
+            cluster.deploy("abandoned", QUEUE);
+            TestCluster.await(() -> cluster.member("c1").directory().connectors(), names -> names.size() == 2);
+            List.of(SERVERS).forEach(cluster::stop);
+            TestCluster.copy(cluster.folder("c1").resolve(VIEW), backupOf("c1", VIEW));
+            for (String server : SERVERS) {
+                putBack(cluster, server, "");
+            }
+            cluster.start(SERVERS);
+            cluster.awaitWhole();
+            awaitSeal(cluster, "c1");
+
+            cluster.stop("c1");
+            putBack(cluster, "c1", VIEW);
+            cluster.start("c1");
+            awaitSeal(cluster, "c1");
+
+            assertThat(cluster.members())
+                    .allSatisfy(member ->
+                            assertThat(member.directory().connectors()).containsExactly("queue"));
         }
     }
 
@@ -224,6 +275,38 @@ class RestoreTest {
                                     ? null
                                     : restored.directory().port("queue", "in"))
                     .matches(route -> route == null || route.shard() != left);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShardWhoseServersAllStartWithoutTheCatalogServesUnlessTheyWerePutBack(boolean putBack) throws IOException {
+        String[] own = {"d1", "d2", "d3"};
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1", "d2", "d3")) {
+            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
+            put(cluster, "queue", 1);
+            for (String server : own) {
+                TestCluster.await(() -> cluster.member(server).directory().connectors(), names -> names.size() == 1);
+                awaitSeal(cluster, server);
+            }
+            cluster.crash(SERVERS);
+            List.of(own).forEach(cluster::stop);
+            for (String server : putBack ? own : new String[0]) {
+                TestCluster.copy(cluster.folder(server), backupOf(server, ""));
+                putBack(cluster, server, "");
+            }
+
+            cluster.start(own);
+            if (putBack) {
+                Supplier<String> waits =
+                        () -> String.valueOf(cluster.shardOf("queue", "in").waitingFor());
+                TestCluster.await(waits, reason -> reason.contains("most of the catalog's servers"));
+                Waiting.sleep(A_START.multipliedBy(2));
+                assertThat(cluster.shardOf("queue", "in").leader()).isNull();
+                cluster.start(SERVERS);
+            }
+
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
     }
 

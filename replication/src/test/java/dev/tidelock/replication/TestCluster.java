@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,9 @@ final class TestCluster implements AutoCloseable {
     final Map<String, Disk> disks = new HashMap<>();
 
     volatile boolean knownToHaveHadRecords;
+
+    /** How many days ahead the clocks are of the servers that start from now on. */
+    int day;
 
     private final Path root;
     private final ReplicationOptions options;
@@ -102,11 +106,18 @@ final class TestCluster implements AutoCloseable {
 
     private Replication replicate(Transport transport) throws IOException {
         String id = transport.serverId();
+        var real = Surroundings.real(
+                MutedTransport.of(transport, to -> muted.test(id, to)),
+                disks.getOrDefault(id, Disk.LOCAL),
+                (_, _) -> List.copyOf(witnesses.keySet()));
         return new Replicas(
-                Surroundings.real(
-                        MutedTransport.of(transport, to -> muted.test(id, to)),
-                        disks.getOrDefault(id, Disk.LOCAL),
-                        (_, _) -> List.copyOf(witnesses.keySet())),
+                new Surroundings(
+                        real.messenger(),
+                        real.disk(),
+                        real.workers(),
+                        real.random(),
+                        InstantSource.offset(real.calendar(), Duration.ofDays(day)),
+                        real.witnesses()),
                 root.resolve(id),
                 options);
     }
@@ -262,6 +273,13 @@ final class TestCluster implements AutoCloseable {
     void rollBack(String id) throws IOException {
         wipe(id);
         Files.move(root.resolve(id + ".old"), root.resolve(id));
+    }
+
+    /** Exchanges a stopped server's disk and its backup. */
+    void swapWithBackup(String id) throws IOException {
+        Files.move(root.resolve(id), root.resolve(id + ".swapped"));
+        rollBack(id);
+        Files.move(root.resolve(id + ".swapped"), root.resolve(id + ".old"));
     }
 
     @Override

@@ -134,41 +134,45 @@ final class Census {
     }
 
     /**
-     * Whether the log that counts, the leader's or else every one, names other members than the catalog does, as a backup
-     * from before a move of copies will. No move mends that, since the catalog sees no need for one.
+     * Whether a log that counts names other members than the catalog does, since one of the two is from before a move of
+     * copies. No move mends that, since the catalog sees no need for one.
      */
     boolean hasOutdatedMembers(Shard shard) {
-        Map<String, CopyReport> copies = copies(shard.id());
-        List<CopyReport> logs = leader(shard.id())
-                .map(server -> List.of(Objects.requireNonNull(copies.get(server))))
-                .orElseGet(() ->
-                        copies.values().stream().filter(copy -> copy.term() > 0).toList());
-        Set<String> members = Set.copyOf(shard.copies());
-        return !shard.moving()
-                && !logs.isEmpty()
-                && logs.stream().noneMatch(log -> members.equals(Set.copyOf(log.members())));
+        return !shard.moving() && logsThatCount(shard).anyMatch(log -> !namesCopiesOf(shard, log));
     }
 
-    /** Where old folders have elected a leader among themselves: the copies whose logs show that they are from later. */
-    List<String> laterThanLeader(Shard shard) {
+    /** Where old folders have gone on among themselves: the copies whose logs show that they are from later. */
+    List<String> laterThanOldFolders(Shard shard) {
         Map<String, CopyReport> copies = copies(shard.id());
-        boolean led = leader(shard.id())
-                .map(copies::get)
-                .filter(leader -> !shard.copies().containsAll(leader.members()))
+        boolean old = logsThatCount(shard)
+                .filter(log -> !shard.copies().containsAll(log.members()))
                 // If the catalog is the older, the member that it does not know has set its copy aside.
-                .filter(leader -> leader.members().stream()
+                .anyMatch(log -> log.members().stream()
                         .filter(member -> !shard.copies().contains(member))
-                        .allMatch(member -> surveys.containsKey(member) && !copies.containsKey(member)))
-                .isPresent();
-        return !led || shard.moving() || shard.id() == Shard.CATALOG
-                ? List.of()
-                : copies.entrySet().stream()
-                        .filter(copy -> shard.copies().contains(copy.getKey())
-                                && copy.getValue().logBytes() > 0
-                                && Set.copyOf(copy.getValue().members()).equals(Set.copyOf(shard.copies())))
-                        .map(Map.Entry::getKey)
-                        .sorted()
-                        .toList();
+                        .allMatch(member -> surveys.containsKey(member) && !copies.containsKey(member)));
+        List<String> later = copies.entrySet().stream()
+                .filter(copy -> shard.copies().contains(copy.getKey())
+                        && copy.getValue().logBytes() > 0
+                        && namesCopiesOf(shard, copy.getValue()))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+        // Without a leader, a single copy that agrees with the catalog may be as old as that is.
+        boolean sure = leader(shard.id()).isPresent()
+                || 2 * later.size() > shard.copies().size();
+        return old && sure && !shard.moving() && shard.id() != Shard.CATALOG ? later : List.of();
+    }
+
+    /** The leader's. Without one, any log may be the latest, whose members all the others wait for. */
+    private Stream<CopyReport> logsThatCount(Shard shard) {
+        Map<String, CopyReport> copies = copies(shard.id());
+        return leader(shard.id())
+                .map(server -> Stream.of(Objects.requireNonNull(copies.get(server))))
+                .orElseGet(() -> copies.values().stream().filter(copy -> copy.term() > 0));
+    }
+
+    private static boolean namesCopiesOf(Shard shard, CopyReport log) {
+        return Set.copyOf(log.members()).equals(Set.copyOf(shard.copies()));
     }
 
     private static boolean hasFollowing(CopyReport leader, Map<String, CopyReport> copies) {
@@ -220,11 +224,11 @@ final class Census {
                 needs.add("the copy on " + server + " to catch up");
             }
         }
-        List<String> later = laterThanLeader(shard);
+        List<String> later = laterThanOldFolders(shard);
         if (!later.isEmpty()) {
-            needs.add("`recover` from " + later.getFirst() + ", if this lasts, since its leader's log is older");
+            needs.add("`recover` from " + later.getFirst() + ", if this lasts, since another copy's log is older");
         } else if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
-            needs.add("`recover`, if this lasts, since its log is from when it had other copies");
+            needs.add("`recover`, if this lasts, since a log of it is from when it had other copies");
         }
         if (shard.moving()) {
             needs.add("its move to " + String.join(", ", shard.target()));

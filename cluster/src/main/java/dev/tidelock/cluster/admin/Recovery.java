@@ -53,7 +53,7 @@ final class Recovery {
         catalog.requireServer(request.server());
         Census census = Census.take(catalog, calls, everyone, false);
         // A copy that joined during a move may be a member already, and the only survivor with the latest records.
-        List<String> later = census.laterThanLeader(shard);
+        List<String> later = census.laterThanOldFolders(shard);
         List<String> survivors = later.isEmpty()
                 ? shard.holders().stream()
                         .filter(census.copies(id)::containsKey)

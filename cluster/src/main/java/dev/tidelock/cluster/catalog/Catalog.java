@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public record Catalog(
 
     /** With a version, the setting that names the next one, where those between were skipped. */
     private static final String SKIPPED_AFTER = "skipped-after-";
+
+    /** With a server's id, the setting that names a version which has all that the server then had to tell. */
+    static final String REPORTED = "reported-";
 
     public Catalog {
         if (format != FORMAT) {
@@ -112,12 +116,37 @@ public record Catalog(
         if (viewed >= version) {
             return viewed == version ? OptionalLong.empty() : OptionalLong.of(version);
         }
-        return settings.rows().entrySet().stream()
-                .filter(row -> row.getKey().startsWith(SKIPPED_AFTER)
-                        && viewed < Long.parseLong(row.getValue().value()))
-                .mapToLong(row -> Long.parseLong(row.getKey().substring(SKIPPED_AFTER.length())))
-                .filter(before -> before < viewed)
+        return skips().entrySet().stream()
+                .filter(skip -> skip.getKey() < viewed && viewed < skip.getValue())
+                .mapToLong(Map.Entry::getKey)
                 .min();
+    }
+
+    /**
+     * Whether a server's view at that version is of a history that was given up: this catalog never had the version, and has
+     * heard from the server since.
+     */
+    public boolean hasGivenUp(String server, long viewed) {
+        return reportedAt(server) > viewed && lastSharedWith(viewed).isPresent();
+    }
+
+    /** Whether versions were skipped since the server last told what its view has. */
+    public boolean awaitsReport(String server) {
+        long reported = reportedAt(server);
+        return skips().values().stream().anyMatch(next -> next > reported);
+    }
+
+    private long reportedAt(String server) {
+        return Long.parseLong(Objects.requireNonNullElse(settings.get(REPORTED + server), "0"));
+    }
+
+    /** The versions after which some were skipped, each with the next that was given out. */
+    private Map<Long, Long> skips() {
+        return settings.startingAt(SKIPPED_AFTER)
+                .takeWhile(row -> row.getKey().startsWith(SKIPPED_AFTER))
+                .collect(Collectors.toMap(
+                        row -> Long.parseLong(row.getKey().substring(SKIPPED_AFTER.length())),
+                        row -> Long.parseLong(row.getValue().value())));
     }
 
     public boolean balancing() {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
 
 /** The latest committed catalog that this server has heard of, from whatever source. It only moves forward. */
 public final class CatalogView {
@@ -89,7 +90,7 @@ public final class CatalogView {
         }
     }
 
-    /** What a server at {@code version} lacks, for its {@link #merge}; empty if nothing. */
+    /** What a server at {@code version} lacks, for its {@link #update}; empty if nothing. */
     public ByteString deltaSince(long version) {
         return delta(catalog, version);
     }
@@ -123,9 +124,19 @@ public final class CatalogView {
                 : deltas.computeIfAbsent(new Span(version, now.version()), _ -> Codec.pack(now.since(version)));
     }
 
-    public void merge(ByteString delta) {
+    /**
+     * Takes what a source has later. No delta can take back the rows of a history that was given up, so then the source is
+     * asked again, for all that it has.
+     *
+     * @param self this server's id
+     * @param source gives its {@link #deltaSince} a version
+     */
+    public void update(String self, LongFunction<ByteString> source) {
+        ByteString delta = source.apply(catalog.version());
         if (!delta.isEmpty()) {
-            adopt(catalog.merge(Codec.unpack(delta, Catalog.class)));
+            Catalog own = catalog;
+            Catalog next = own.merge(Codec.unpack(delta, Catalog.class));
+            adopt(next.hasGivenUp(self, own.version()) ? Codec.unpack(source.apply(0), Catalog.class) : next);
         }
     }
 

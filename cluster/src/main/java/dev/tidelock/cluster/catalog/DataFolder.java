@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,7 +17,10 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,9 @@ public final class DataFolder implements AutoCloseable {
     private static final String VIEW = "catalog.json.gz";
     private static final String TENURES = "copies.json.gz";
 
+    /** Holds the time at which the file system last saw {@link #VIEW} change, which no copy of that file shares. */
+    private static final String SEAL = "catalog.seal";
+
     private record Tenures(Map<Integer, Long> versions) {}
 
     private record Stored(String server, Catalog catalog) {}
@@ -34,6 +41,7 @@ public final class DataFolder implements AutoCloseable {
     private final Path directory;
     private final String server;
     private final FileChannel lock;
+    private volatile boolean putBack = true;
 
     public DataFolder(Path directory, String server) throws IOException {
         this(Disk.LOCAL, directory, server);
@@ -103,12 +111,37 @@ public final class DataFolder implements AutoCloseable {
             throw new IOException(
                     "the data folder " + directory + " belongs to server " + stored.server() + ", not " + server);
         }
+        Path seal = directory.resolve(SEAL);
+        putBack = disk.kind(seal) != Disk.Kind.FILE || !Arrays.equals(Files.readAllBytes(seal), changeTime());
         return stored.catalog();
     }
 
     public void save(Catalog catalog) throws IOException {
         disk.replace(
                 directory.resolve(VIEW), Codec.pack(new Stored(server, catalog)).toByteArray());
+        if (!putBack) {
+            seal();
+        }
+    }
+
+    /** Whether the view that was loaded may be a backup's, and the catalog has not {@linkplain #confirm confirmed} one since. */
+    public boolean isPutBack() {
+        return putBack;
+    }
+
+    /** Says that the saved view is a recent one. */
+    public void confirm() throws IOException {
+        seal();
+        putBack = false;
+    }
+
+    private void seal() throws IOException {
+        disk.replace(directory.resolve(SEAL), changeTime());
+    }
+
+    private byte[] changeTime() throws IOException {
+        var time = (FileTime) Files.getAttribute(directory.resolve(VIEW), "unix:ctime");
+        return Long.toString(time.to(TimeUnit.MICROSECONDS)).getBytes(UTF_8);
     }
 
     /** By shard, a version of the catalog that gave this server its copy. Empty if that must be learned again. */

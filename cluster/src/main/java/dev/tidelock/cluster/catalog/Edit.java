@@ -57,6 +57,11 @@ public final class Edit {
         settings.put(Catalog.BALANCING, new Table.Row<>(version(), Boolean.toString(on)));
     }
 
+    /** See {@link Catalog#hasGivenUp}. */
+    public void noteReport(String server) {
+        settings.put(Catalog.REPORTED + server, new Table.Row<>(version(), Long.toString(version())));
+    }
+
     public boolean isEmpty() {
         return servers.isEmpty() && shards.isEmpty() && deployments.isEmpty() && settings.isEmpty();
     }

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -11,8 +13,26 @@ import org.pcollections.TreePMap;
  * share their unchanged rows, or replaying a log of n deploys would take n² steps.
  */
 public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
-    /** {@code stamp} is the version of the catalog that wrote the value. */
-    public record Row<V>(long stamp, V value) {}
+    /**
+     * A value, and when it was written.
+     *
+     * @param stamp the version of the catalog that wrote it
+     * @param firstStamp if that version only took it over from another history, the version that wrote it there
+     */
+    public record Row<V>(
+            long stamp,
+            V value,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long firstStamp) {
+        Row(long stamp, V value) {
+            this(stamp, value, null);
+        }
+
+        private long written() {
+            return firstStamp == null ? stamp : firstStamp;
+        }
+    }
 
     public Table {
         rows = rows instanceof TreePMap ? rows : TreePMap.from(rows);
@@ -38,6 +58,11 @@ public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
         return rows.values().stream().map(Row::value);
     }
 
+    /** The rows from that key on, by rising key. */
+    Stream<Map.Entry<K, Row<V>>> startingAt(K key) {
+        return ((TreePMap<K, Row<V>>) rows).tailMap(key).entrySet().stream();
+    }
+
     Table<K, V> since(long version) {
         Map<K, Row<V>> later = new TreeMap<>(rows);
         later.values().removeIf(row -> row.stamp() <= version);
@@ -51,17 +76,27 @@ public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
     /** The rows that {@code other} lacks, or has from an earlier version. */
     Table<K, V> laterThan(Table<K, V> other) {
         Map<K, Row<V>> later = new TreeMap<>(rows);
-        later.entrySet().removeIf(row -> row.getValue().stamp() <= other.stamp(row.getKey()));
+        later.entrySet().removeIf(row -> {
+            Row<V> rival = other.rows.get(row.getKey());
+            return rival != null && row.getValue().written() <= rival.written();
+        });
         return new Table<>(later);
     }
 
+    /** A row that was taken over from one view leaves a later one in another, whose server has yet to be asked for it. */
     Table<K, V> merge(Table<K, V> delta) {
-        return delta.rows.isEmpty() ? this : new Table<>(((TreePMap<K, Row<V>>) rows).plusAll(delta.rows));
+        Map<K, Row<V>> taken = Maps.filterEntries(delta.rows, row -> {
+            Row<V> own = rows.get(row.getKey());
+            return own == null
+                    || row.getValue().firstStamp() == null
+                    || row.getValue().written() >= own.written();
+        });
+        return delta.rows.isEmpty() ? this : new Table<>(((TreePMap<K, Row<V>>) rows).plusAll(taken));
     }
 
     Table<K, V> stamped(long version) {
         Map<K, Row<V>> copy = new TreeMap<>(rows);
-        copy.replaceAll((_, row) -> new Row<>(version, row.value()));
+        copy.replaceAll((_, row) -> new Row<>(version, row.value(), row.written()));
         return new Table<>(copy);
     }
 }

@@ -107,7 +107,7 @@ public final class Controller implements Copy.CatalogDuty {
         Geography.serve(calls);
         Reconciliation.serve(calls, view);
         serve(Roster.BEAT, (term, beat) -> {
-            term.reconciliation().hear(beat);
+            term.reconciliation().hear(beat, () -> term.roster().hear(beat));
             return term.roster().hear(beat);
         });
         serveChange(
@@ -238,10 +238,10 @@ public final class Controller implements Copy.CatalogDuty {
         Geography geography = new Geography(calls, writer::committed, roster);
         Rollouts rollouts = new Rollouts(writer, calls, leaders, threads);
         Deployer deployer = new Deployer(writer, roster, geography, rollouts);
-        Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
+        Reconciliation reconciliation = new Reconciliation(writer, view, calls);
+        Repairs repairs = new Repairs(config, writer, roster, reconciliation, calls, leaders, threads);
         Moves moves = new Moves(writer, roster, deployer, rollouts, calls, leaders);
         Balancing balancing = new Balancing(writer, calls, moves, geography, threads);
-        Reconciliation reconciliation = new Reconciliation(writer, view, calls);
         CompletableFuture<Void> reconciled = new CompletableFuture<>();
         current = new Term(
                 writer,

@@ -24,9 +24,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,10 +39,7 @@ public final class Follower {
 
     static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 
-    /** How long a shard whose servers have just started waits for the catalog's. It must run without them too. */
-    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(3);
-
-    private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(300);
+    static final Duration REFRESH_TIMEOUT = Duration.ofMillis(300);
     private static final Duration REFRESH_PATIENCE = Duration.ofMillis(900);
     private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(10);
     static final Duration MIN_RETRY = Duration.ofMillis(25);
@@ -155,19 +151,26 @@ public final class Follower {
         if (leader == null) {
             throw Waiting.unavailable("no copy of the catalog is known");
         }
-        Roster.Beat beat = heartbeat();
-        Pace pace = Pace.of(beat, view.get());
+        Pace pace = Pace.of(heartbeat(), view.get());
         Deadline rest = Deadline.after(pace.period());
-        view.merge(calls.call(leader, Roster.BEAT, beat, pace.timeout()));
+        update(version -> calls.call(leader, Roster.BEAT, heartbeat(version), pace.timeout()));
         view.confirm();
         Waiting.sleep(rest.left());
     }
 
+    private void update(LongFunction<ByteString> source) {
+        view.update(config.self().id(), source);
+    }
+
     private Roster.Beat heartbeat() {
+        return heartbeat(view.get().version());
+    }
+
+    private Roster.Beat heartbeat(long version) {
         return new Roster.Beat(
                 config.self(),
-                view.get().version(),
-                admittedOnce ? view.get().version() : storedVersion,
+                version,
+                admittedOnce ? version : storedVersion,
                 newcomer,
                 view.confirmed(),
                 copies.fit(),
@@ -209,36 +212,10 @@ public final class Follower {
     /** Takes the latest catalog that any of the servers has, and returns those that answered. */
     public Set<String> fetchFrom(Collection<String> servers, Duration timeout) {
         return calls.answers(servers, server -> {
-                    view.merge(calls.call(server, FETCH, view.get().version(), timeout));
+                    update(version -> calls.call(server, FETCH, version, timeout));
                     return true;
                 })
                 .keySet();
-    }
-
-    /** See {@link dev.tidelock.cluster.shard.Copy.CatchUp}. */
-    public void catchUp(List<String> servers, BooleanSupplier wanted, Runnable then) {
-        String self = config.self().id();
-        Deadline patience = Deadline.after(CATALOG_PATIENCE);
-        var _ = calls.background(() -> {
-            Set<String> heard = new HashSet<>(Set.of(self));
-            for (Duration timeout = REFRESH_TIMEOUT;
-                    wanted.getAsBoolean() && !view.confirmed();
-                    timeout = FETCH_TIMEOUT) {
-                List<String> catalog = view.get().copies(Shard.CATALOG);
-                heard.addAll(fetchFrom(
-                        Stream.concat(servers.stream(), catalog.stream())
-                                .distinct()
-                                .filter(server -> !heard.contains(server))
-                                .toList(),
-                        timeout));
-                boolean most = 2 * catalog.stream().filter(heard::contains).count() > catalog.size();
-                if (most || (patience.passed() && (heard.size() > 1 || servers.size() == 1))) {
-                    break;
-                }
-                Waiting.sleep(MIN_RETRY);
-            }
-            then.run();
-        });
     }
 
     /** See {@link dev.tidelock.cluster.Directory#refresh}. */
@@ -255,7 +232,7 @@ public final class Follower {
         String leader = leaders.leader(Shard.CATALOG);
         try {
             if (leader != null) {
-                view.merge(calls.call(leader, Controller.CONFIRM, view.get().version(), FETCH_TIMEOUT));
+                update(version -> calls.call(leader, Controller.CONFIRM, version, FETCH_TIMEOUT));
             }
             return leader != null;
         } catch (ClusterException e) {

@@ -33,6 +33,7 @@ final class Repairs {
     private final MemberConfig config;
     private final CatalogWriter writer;
     private final Roster roster;
+    private final Reconciliation reconciliation;
     private final Calls calls;
     private final LeaderCalls leaders;
     private final Executor threads;
@@ -42,12 +43,14 @@ final class Repairs {
             MemberConfig config,
             CatalogWriter writer,
             Roster roster,
+            Reconciliation reconciliation,
             Calls calls,
             LeaderCalls leaders,
             Executor threads) {
         this.config = config;
         this.writer = writer;
         this.roster = roster;
+        this.reconciliation = reconciliation;
         this.calls = calls;
         this.leaders = leaders;
         this.threads = threads;
@@ -55,7 +58,7 @@ final class Repairs {
 
     void review() {
         writer.update(this::markAway);
-        if (!gathered(writer.committed())) {
+        if (!gathered(writer.committed()) || reconciliation.expectsRows()) {
             return;
         }
         writer.update(RepairPlan::evict);
@@ -65,7 +68,11 @@ final class Repairs {
         Catalog catalog = writer.committed();
         catalog.shards().stream().filter(Shard::moving).forEach(shard -> {
             var move = new Regrouping.Move(shard.id(), catalog.shards().stamp(shard.id()));
-            if (underWay.add(move)) {
+            // A row that was put back may show a move that has ended, and a leader as old would overwrite the joiner's
+            // copy.
+            boolean doubtful =
+                    shard.joiners().stream().filter(shard.target()::contains).anyMatch(reconciliation::awaits);
+            if (!doubtful && underWay.add(move)) {
                 threads.execute(() -> carryOut(shard, move));
             }
         });

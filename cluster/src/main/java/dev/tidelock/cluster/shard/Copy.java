@@ -62,6 +62,7 @@ public final class Copy implements LocalCopy {
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
     private volatile boolean broken;
+    private volatile boolean takingBearings;
 
     Copy(int shard, Context context) {
         this.shard = shard;
@@ -213,6 +214,9 @@ public final class Copy implements LocalCopy {
         String waitingFor = serving && machine instanceof ShardMachine data
                 ? Losses.waitingFor(shard, data.holdings(), catalog)
                 : status.waitingFor();
+        if (status.role() == GroupStatus.Role.LEADER && takingBearings) {
+            waitingFor = "most of the catalog's servers to answer, since its folder may be from a backup";
+        }
         EngineHost current = host();
         if (waitingFor == null && current != null && !current.outOfStep().isEmpty()) {
             waitingFor = Losses.waitingForOutOfStep(current.outOfStep());
@@ -276,7 +280,7 @@ public final class Copy implements LocalCopy {
             if (context.view().confirmed()) {
                 serve(next);
             } else {
-                // The view may be from the same backup as this copy, and so not show that a part has left.
+                takingBearings = true;
                 context.catchUp()
                         .from(context.view().get().copies(shard), () -> next.equals(waiting), () -> serve(next));
             }
@@ -285,6 +289,7 @@ public final class Copy implements LocalCopy {
         private synchronized void serve(EngineHost next) {
             if (next.equals(waiting)) {
                 waiting = null;
+                takingBearings = false;
                 host = next;
                 reviewStrays();
                 elected(next.term());
@@ -296,6 +301,7 @@ public final class Copy implements LocalCopy {
         public synchronized void ended() {
             EngineHost last = waiting == null ? host : waiting;
             waiting = null;
+            takingBearings = false;
             host = null;
             deposed();
             if (last != null) {

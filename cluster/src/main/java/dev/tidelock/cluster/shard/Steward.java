@@ -102,8 +102,9 @@ public final class Steward implements AutoCloseable {
         if (addressedVersion == 0 && view.known()) {
             transport.setClusterId(catalog.clusterId());
         }
+        long shared = catalog.lastSharedWith(addressedVersion).isPresent() ? 0 : addressedVersion;
         catalog.servers().rows().forEach((id, row) -> {
-            if (row.stamp() > addressedVersion && !id.equals(self)) {
+            if (row.stamp() > shared && !id.equals(self)) {
                 transport.setAddress(id, row.value().server().peer());
             }
         });
@@ -141,8 +142,9 @@ public final class Steward implements AutoCloseable {
         }
         boolean choresDue = chores.passed();
         boolean news = catalog.version() != assignedVersion || confirmed != assignedConfirmed;
-        if (saves.isDue(catalog, !copies.stored().isEmpty())) {
-            save(catalog);
+        boolean mends = confirmed && folder.isPutBack() && !copies.stored().isEmpty() && (news || choresDue);
+        if (saves.isDue(catalog, !copies.stored().isEmpty()) || mends) {
+            save(catalog, mends);
         }
         if (news || (choresDue && copies.anyFailed())) {
             if (confirmed) {
@@ -170,9 +172,12 @@ public final class Steward implements AutoCloseable {
         health = judge(catalog);
     }
 
-    private void save(Catalog catalog) {
+    private void save(Catalog catalog, boolean confirms) {
         try {
             saves.save(catalog, folder);
+            if (confirms) {
+                folder.confirm();
+            }
         } catch (IOException e) {
             LOG.warn("Could not save the catalog: {}", e.toString());
         }
@@ -205,6 +210,6 @@ public final class Steward implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
         health = new Health(false, "stopping");
         handovers.handOverAll(view.get());
-        save(view.get());
+        save(view.get(), false);
     }
 }

@@ -17,23 +17,49 @@ class CensusTest {
 
     @Test
     void aCopyFromAfterTheLeadersBackupIsTheOneToRecoverFrom() {
-        assertThat(census(OLD, 100).laterThanLeader(SHARD)).containsExactly("s3");
+        assertThat(census(OLD, 100).laterThanOldFolders(SHARD)).containsExactly("s3");
     }
 
     @Test
     void anEmptyCopyIsNotLater() {
-        assertThat(census(OLD, 0).laterThanLeader(SHARD)).isEmpty();
+        assertThat(census(OLD, 0).laterThanOldFolders(SHARD)).isEmpty();
     }
 
     @Test
     void norIsOneThatARecoveryHasGivenUp() {
-        assertThat(census(List.of("s0", "s1"), 100).laterThanLeader(SHARD)).isEmpty();
+        assertThat(census(List.of("s0", "s1"), 100).laterThanOldFolders(SHARD)).isEmpty();
     }
 
     @Test
     void norIsAnyWhileTheMemberThatTheCatalogLacksHasKeptItsCopy() {
-        assertThat(census(OLD, 100, survey(false, List.of(), 0)).laterThanLeader(SHARD))
+        assertThat(census(OLD, 100, survey(false, List.of(), 0)).laterThanOldFolders(SHARD))
                 .isEmpty();
+    }
+
+    @Test
+    void twoLaterCopiesAreTheOnesToRecoverFromThoughNobodyLeads() {
+        Census census = leaderless(List.of("s0", "s2", "s4"), NEW, NEW);
+        assertThat(census.hasOutdatedMembers(SHARD)).isTrue();
+        assertThat(census.laterThanOldFolders(SHARD)).containsExactly("s1", "s3");
+    }
+
+    @Test
+    void oneCopyThatAgreesWithAnOldCatalogNeitherBarsARecoveryNorWinsIt() {
+        Census census = leaderless(OLD, OLD, NEW);
+        assertThat(census.hasOutdatedMembers(SHARD)).isTrue();
+        assertThat(census.laterThanOldFolders(SHARD)).isEmpty();
+    }
+
+    private static Census leaderless(List<String> first, List<String> second, List<String> third) {
+        var none = new Queries.Survey(List.of(), List.of());
+        return new Census(
+                Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
+                Map.of(
+                        "s0", survey(false, first, 100),
+                        "s1", survey(false, second, 100),
+                        "s2", none,
+                        "s3", survey(false, third, 100),
+                        "s4", none));
     }
 
     private static Census census(List<String> leadersMembers, long thirdLogBytes) {

@@ -56,7 +56,9 @@ class FoundingTest {
             founding.findCluster(
                     sources -> {
                         if (sources.contains("well")) {
-                            view.merge(Codec.pack(edit.entry().delta()));
+                            view.update(
+                                    config.self().id(),
+                                    _ -> Codec.pack(edit.entry().delta()));
                         }
                         return sources;
                     },

@@ -11,6 +11,7 @@ import dev.tidelock.replication.raft.Members;
 import dev.tidelock.replication.raft.Message;
 import dev.tidelock.replication.raft.Raft;
 import dev.tidelock.replication.storage.DamagedException;
+import dev.tidelock.replication.storage.Storage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class Replica implements Group {
     private @Nullable CompletableFuture<Void> forcing;
     private boolean opening;
     private boolean failedBefore;
+    private boolean diverged;
     private boolean stopping;
 
     /** Belongs to the machine's strand. */
@@ -84,8 +86,13 @@ public final class Replica implements Group {
         // A lone copy has nowhere to get back what a repair discards.
         boolean repair = used.forced() || !used.members().equals(List.of(setting.self));
         boolean again = failedBefore;
+        boolean afresh = diverged;
+        diverged = false;
         setting.writer.execute(() -> {
             try {
+                if (afresh) {
+                    Storage.setAside(setting.surroundings.disk(), setting.directory);
+                }
                 Recovery recovery = Recovery.open(setting, repair, again);
                 loop.execute(() -> begin(used, recovery));
             } catch (IOException | RuntimeException e) {
@@ -132,7 +139,8 @@ public final class Replica implements Group {
 
     private void failed(Exception cause) {
         endRun("its copy has failed");
-        if (cause instanceof DamagedException) {
+        diverged = cause instanceof DivergedException;
+        if (diverged || cause instanceof DamagedException) {
             LOG.error("The copy of {} restarts: {}", id(), cause.getMessage());
             open();
         } else {

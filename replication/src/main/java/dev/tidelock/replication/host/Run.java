@@ -10,6 +10,7 @@ import dev.tidelock.replication.raft.Write;
 import dev.tidelock.replication.storage.Entry;
 import dev.tidelock.replication.storage.Storage;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -190,6 +191,11 @@ final class Run implements Host {
     }
 
     @Override
+    public Instant date() {
+        return setting.surroundings.calendar().instant();
+    }
+
+    @Override
     public long randomLong() {
         return setting.surroundings.random().nextLong();
     }
@@ -217,6 +223,11 @@ final class Run implements Host {
     @Override
     public void fetchSnapshot(String server) {
         snapshots.fetch(server);
+    }
+
+    @Override
+    public void diverged(String server) {
+        fail(new DivergedException(server));
     }
 
     @Override

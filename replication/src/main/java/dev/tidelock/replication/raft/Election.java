@@ -32,6 +32,7 @@ final class Election {
     private final Host host;
     private final Map<String, Long> mayGiveWayAgainNanos = new HashMap<>();
     private @Nullable Campaign campaign;
+    private boolean hadLeader;
     private long dueNanos;
     private @Nullable String watchedHeir;
     private long retryNanos = FIRST_RETRY_NANOS;
@@ -62,6 +63,7 @@ final class Election {
 
     /** There is a leader, so the next election begins afresh. */
     void settle() {
+        hadLeader = true;
         campaign = null;
         dueNanos = 0;
         watchedHeir = null;
@@ -106,7 +108,7 @@ final class Election {
 
     /** The others' votes are asked for while its own is being saved. */
     void askForVotes() {
-        raft.enterTerm(raft.term() + 1, raft.self);
+        raft.enterTerm(hadLeader ? raft.term() + 1 : Terms.firstAfterStart(raft.term(), host.date()), raft.self);
         var begun = new Campaign(false, host.randomLong(), new HashSet<>());
         campaign = begun;
         awaitWinner();

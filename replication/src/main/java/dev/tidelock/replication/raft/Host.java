@@ -1,12 +1,16 @@
 package dev.tidelock.replication.raft;
 
 import dev.tidelock.replication.storage.Entry;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** All that a {@link Raft} can reach. No method may block, or call it back before returning. */
 public interface Host {
     long nowNanos();
+
+    /** The time of day, which may be wrong. Only the order of {@linkplain Terms two histories} rests on it. */
+    Instant date();
 
     long randomLong();
 
@@ -23,6 +27,9 @@ public interface Host {
 
     /** Called at each of the leader's heartbeats until {@link Raft#snapshotSaved} says that it has arrived. */
     void fetchSnapshot(String leader);
+
+    /** What this copy has committed is of a history that was given up. The run must end, and the next start empty. */
+    void diverged(String leader);
 
     /** Whether something beside the copies says that the group has held records. */
     boolean hadRecords();

@@ -278,6 +278,8 @@ public final class Raft {
             return;
         }
         switch (message) {
+            case Append append when contradicts(append) -> host.diverged(from);
+            case Offer offer when log.contradicts(offer.snapshot()) -> host.diverged(from);
             case Append append -> append(from, append);
             case Offer offer -> consider(from, offer);
             case Message.Pair _ -> pairing.want(from);
@@ -290,6 +292,13 @@ public final class Raft {
                 }
             }
         }
+    }
+
+    private boolean contradicts(Append append) {
+        long committed = Math.min(
+                log.commitIndex() - append.previous().index(), append.entries().size());
+        return log.contradicts(
+                committed > 0 ? RaftLog.positionOf(append.entries().get((int) committed - 1)) : append.previous());
     }
 
     private void append(String from, Append append) {

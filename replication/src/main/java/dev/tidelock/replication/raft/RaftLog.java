@@ -99,6 +99,16 @@ final class RaftLog {
                         && positionAt(position.index()).equals(position));
     }
 
+    /** Whether a log that has this entry differs from what is committed here, which only backups or an operator bring about. */
+    boolean contradicts(Position position) {
+        if (position.index() > commitIndex) {
+            return false;
+        }
+        return position.index() < baseIndex
+                ? position.term() > positionAt(baseIndex).term()
+                : !positionAt(position.index()).equals(position);
+    }
+
     /** The last index at which this log may agree with one that has {@code other}. It may lie before the base. */
     long lastPossibleMatch(Position other) {
         long index = Math.min(other.index(), last.index());
@@ -265,7 +275,7 @@ final class RaftLog {
         savedIndex = Math.min(savedIndex, index - 1);
     }
 
-    private static Position positionOf(Entry entry) {
+    static Position positionOf(Entry entry) {
         return new Position(entry.term(), entry.index());
     }
 }

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class Storage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
     private static final String INCOMPLETE = "incomplete";
+    private static final String DATA = "data";
+    private static final String ASIDE = "damaged";
 
     private final Disk disk;
     private final Path directory;
@@ -50,12 +52,18 @@ public final class Storage implements Closeable {
         return new Storage(disk, directory, options, reader);
     }
 
+    /** Moves the records of closed files to where damaged ones go. The vote stays. */
+    public static void setAside(Disk disk, Path directory) throws IOException {
+        disk.delete(directory.resolve(ASIDE));
+        disk.move(directory.resolve(DATA), directory.resolve(ASIDE));
+    }
+
     private Storage(Disk disk, Path directory, Options options, Consumer<Entry> reader) throws IOException {
         this.disk = disk;
         this.directory = directory;
         this.options = options;
-        data = directory.resolve("data");
-        aside = directory.resolve("damaged");
+        data = directory.resolve(DATA);
+        aside = directory.resolve(ASIDE);
         disk.ensureDirectory(directory);
         votes = new VoteFile(disk, directory.resolve("vote"));
         try {
@@ -84,8 +92,7 @@ public final class Storage implements Closeable {
                 disk.move(store.folder(store.index()), aside);
             } else {
                 admitLoss(damage);
-                disk.delete(aside);
-                disk.move(data, aside);
+                setAside(disk, directory);
             }
         }
     }

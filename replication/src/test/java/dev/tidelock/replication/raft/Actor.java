@@ -3,6 +3,7 @@ package dev.tidelock.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.replication.storage.Entry;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -115,6 +116,17 @@ final class Actor implements Host {
     @Override
     public long nowNanos() {
         return stage.nowNanos();
+    }
+
+    /** Too early to raise a term, so that scripts can count them. */
+    @Override
+    public Instant date() {
+        return Instant.EPOCH;
+    }
+
+    @Override
+    public void diverged(String leader) {
+        throw new AssertionError(id + " has committed other entries than " + leader);
     }
 
     @Override

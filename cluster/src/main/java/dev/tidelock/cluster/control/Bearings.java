@@ -1,0 +1,84 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Brings the view up to date before a shard whose leader has just started serves. The view may be from the same backup as the
+ * copy, and so not show that a part has left. Most of the catalog's servers would know. A shard must restart without them too,
+ * and then goes by a copy whose folder was not {@linkplain DataFolder#isPutBack put back}.
+ */
+public final class Bearings {
+    /** A disk that was rolled back whole does not look put back, so the catalog's servers get this long to start. */
+    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(3);
+
+    private static final Method<Boolean, Boolean> IS_PUT_BACK = new Method<>("put-back", Boolean.class, Boolean.class);
+
+    private final String self;
+    private final Calls calls;
+    private final CatalogView view;
+    private final Follower follower;
+
+    public Bearings(String self, Calls calls, CatalogView view, Follower follower) {
+        this.self = self;
+        this.calls = calls;
+        this.view = view;
+        this.follower = follower;
+    }
+
+    public static void serve(Calls calls, DataFolder folder) {
+        calls.serve(IS_PUT_BACK, _ -> folder.isPutBack());
+    }
+
+    /** See {@link dev.tidelock.cluster.shard.Copy.CatchUp}. */
+    public void take(List<String> copies, BooleanSupplier wanted, Runnable then) {
+        Deadline patience = Deadline.after(CATALOG_PATIENCE);
+        var _ = calls.background(() -> {
+            Set<String> heard = new HashSet<>(Set.of(self));
+            for (Duration timeout = Follower.REFRESH_TIMEOUT;
+                    wanted.getAsBoolean() && !view.confirmed();
+                    timeout = Follower.FETCH_TIMEOUT) {
+                List<String> catalog = view.get().copies(Shard.CATALOG);
+                heard.addAll(follower.fetchFrom(
+                        Stream.concat(copies.stream(), catalog.stream())
+                                .distinct()
+                                .filter(server -> !heard.contains(server))
+                                .toList(),
+                        timeout));
+                // A later view may have come, in which the catalog has other servers.
+                catalog = view.get().copies(Shard.CATALOG);
+                List<String> answered = copies.stream().filter(heard::contains).toList();
+                if (2 * catalog.stream().filter(heard::contains).count() > catalog.size()
+                        || (patience.passed() && (heard.size() > 1 || copies.size() == 1) && followIntact(answered))) {
+                    break;
+                }
+                Waiting.sleep(Follower.MIN_RETRY);
+            }
+            then.run();
+        });
+    }
+
+    /** Takes the views of those servers whose folders are their own, and returns whether there is one. */
+    private boolean followIntact(List<String> servers) {
+        List<String> intact = calls
+                .answers(servers, server -> calls.call(server, IS_PUT_BACK, true, Follower.REFRESH_TIMEOUT))
+                .entrySet()
+                .stream()
+                .filter(answer -> !answer.getValue())
+                .map(Map.Entry::getKey)
+                .toList();
+        return !follower.fetchFrom(intact, Follower.FETCH_TIMEOUT).isEmpty();
+    }
+}

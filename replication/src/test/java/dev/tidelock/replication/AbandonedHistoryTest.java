@@ -1,0 +1,38 @@
+package dev.tidelock.replication;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every copy is put back to Monday, and later one gets its disk of the Tuesday that was given up. */
+class AbandonedHistoryTest extends ClusterTest {
+    /** 300 records of 10,000 bytes bring a snapshot about. */
+    @ParameterizedTest(name = "{0} records of {1} bytes are given up, and {2} of {3} replace them")
+    @CsvSource({"5,100,5,100", "300,10000,5,100", "300,10000,600,100", "900,4000,30,100000", "5,100,300,10000"})
+    void theCopyTakesTheHistoryOfTheOthers(int givenUp, int givenUpBytes, int later, int laterBytes)
+            throws IOException {
+        runAndStop(10, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.backUp(id);
+        }
+        List<Long> monday = List.copyOf(cluster.acknowledged);
+        runAndStop(givenUp, givenUpBytes);
+        for (String id : TestCluster.ABC) {
+            cluster.swapWithBackup(id);
+        }
+        cluster.acknowledged.retainAll(monday);
+        runAndStop(later, laterBytes);
+
+        cluster.swapWithBackup("a");
+        runAndStop(1, 100);
+    }
+
+    private void runAndStop(int count, int recordBytes) throws IOException {
+        cluster.day++;
+        cluster.start("a", "b", "c");
+        cluster.commit(count, recordBytes);
+        cluster.assertAllAgree();
+        cluster.kill("a", "b", "c");
+    }
+}
