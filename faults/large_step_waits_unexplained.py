@@ -1,6 +1,6 @@
 """`why` names what a take waits for, also if its step is too large for the servers' heaps (O5).
 
-A stored item of 1 MB goes to 30 transformers in one step, which is more than a heap of 512 MB allows. The take behind
+A stored item of 1 MB goes to `--fan` transformers in one step, and 512 MB heaps allow about 35. The take behind
 one of them must complete, or `why` must name the heaps as the reason. With `--control` the item has 10 KB.
 """
 
@@ -8,16 +8,16 @@ import time
 
 from cluster import Cluster, Verdict, options, run
 
-FAN = """(in, out[1..30]) { fifo<10>(in, held)
-    for i = 1..30 { transformer<"value + '" + i + "'">(held, x[i]) sync(x[i], out[i]) } }"""
+FAN = """(in, out[1..N]) { fifo<10>(in, held)
+    for i = 1..N { transformer<"value + '" + i + "'">(held, x[i]) sync(x[i], out[i]) } }"""
 
 
 def case() -> Verdict:
-    args = options(control=False)
+    args = options(control=False, fan=30)
     with Cluster(heap="512m") as cluster:
-        cluster.deploy("fan", FAN)
+        cluster.deploy("fan", FAN.replace("N", str(args.fan)))
         cluster.put("fan/in", "crane", 1, "x" * (10_000 if args.control else 1_000_000)).check()
-        takes = [cluster.ask(0, f"fan/out[{number}]", 1, 15) for number in range(1, 31)]
+        takes = [cluster.ask(0, f"fan/out[{number}]", 1, 15) for number in range(1, args.fan + 1)]
         time.sleep(5)
         if takes[0].done() and takes[0].result().ok:
             return True, "the take completed"

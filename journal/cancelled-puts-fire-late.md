@@ -8,4 +8,6 @@
 
 **Fix.** That of [puts which are cancelled before they are sent](cancelled-unsent-puts-fire.md), with its tests.
 
-**Still open** (`--answers`). None fires now, but the refusals come at about five a second, one for each back-off. A cancelled put still carries its value, so that a repeat can be compared with it.
+**Slow refusals** (`--answers`). After that fix none fired, but the refusals came at about five a second, one for each back-off: a cancelled put had to find room to wait, only to be
+refused in the next turn. Now one that is its client's next is refused as it arrives, which makes the one behind it the next. It never takes room.
+`MemoryTest.cancelledPutsNeedNoRoomToBeRefused` shows it.

@@ -12,7 +12,7 @@
 
 **Fix.** A step's expressions may add half of its shard's share. A search with over 2 MiB of results needs a shelf, of which a server has one for each GB. A warm-up drops what is too long for a turn.
 
-**Cost.** With heaps of under 1.5 GB, a step of under 64 MiB can be too large. Its put is refused, with the limit. A stored item waits for a leader with a larger share, and `why` does not say so (`faults/large_step_waits_unexplained.py`, open).
+**Cost.** With small heaps, a step of under 64 MiB can be too large. Its put is refused, with the limit, and [a stored item waits](large-step-waits-unexplained.md). That fix also raised the limit.
 
 **Bugs of the first version**, found by another independent model tester. It counted items that were only passed on, and so stranded twelve 2 MB items at a barrier
 (`faults/barrier_strands_items.py`). And a search kept the room itself, so another connector's put waited 15 s (`faults/long_search_keeps_room.py`).

@@ -80,16 +80,17 @@ final class Effects {
         return flow.colouring.resultBytes > step.mostGivenBytes() ? step.mostGivenBytes() : Step.MOST_BYTES;
     }
 
+    static String whyTooLarge(Flow flow, Step step) {
+        long mostBytes = mostBytes(flow, step);
+        return "its step would move over " + mostBytes + " bytes of different values"
+                + (mostBytes < Step.MOST_BYTES ? ", which is all that its servers' heaps allow" : "");
+    }
+
     /** Turns a step that is too large into the refusal of one of its puts, or returns false if it has none. */
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
-                var failure = new Colouring.Failure(
-                        step.end(use),
-                        "its step would move over " + mostBytes(flow, step) + " bytes of different values"
-                                + (mostBytes(flow, step) < Step.MOST_BYTES
-                                        ? ", which is all that its servers' heaps allow"
-                                        : ""));
+                var failure = new Colouring.Failure(step.end(use), whyTooLarge(flow, step));
                 flow.colouring.failure = failure;
                 return setAside(flow, failure, step);
             }

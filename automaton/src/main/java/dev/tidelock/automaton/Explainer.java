@@ -53,11 +53,13 @@ final class Explainer implements View {
 
     /** A question changes nothing, so a mistake in answering it harms only the answer. */
     List<Obstacle> explain(int end, Patience patience) {
-        effort.begin(patience);
+        effort.beginSearch(patience);
         try {
             return obstacles(end);
         } catch (RuntimeException | StackOverflowError e) {
             return List.of(structure("the cause could not be found, which is a bug; please report it: " + e));
+        } finally {
+            effort.endSearch();
         }
     }
 

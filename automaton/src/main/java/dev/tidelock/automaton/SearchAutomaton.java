@@ -36,6 +36,7 @@ final class SearchAutomaton implements Automaton {
     private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
     private @Nullable Sieves sieves;
+    private volatile @Nullable OversizeSteps oversize;
 
     SearchAutomaton(List<Fragment> fragments, Ends ends) {
         this.ends = ends;
@@ -70,6 +71,11 @@ final class SearchAutomaton implements Automaton {
     @Override
     public boolean next(Step step, Ends others, Patience patience) {
         seen.ends = others;
+        OversizeSteps passedOver = oversize;
+        if (passedOver != null && passedOver.mayFit(step)) {
+            oversize = null;
+            wakeOrigins();
+        }
         effort.beginSearch(patience);
         try {
             return find(step);
@@ -102,7 +108,9 @@ final class SearchAutomaton implements Automaton {
 
     @Override
     public List<Obstacle> explain(int end, Ends others, Patience patience) {
-        return new Explainer(circuit, others).explain(end, patience);
+        OversizeSteps passedOver = oversize;
+        Obstacle size = passedOver == null ? null : passedOver.obstacle(end, others);
+        return size == null ? new Explainer(circuit, others).explain(end, patience) : List.of(size);
     }
 
     private Explainer explainer() {
@@ -241,7 +249,10 @@ final class SearchAutomaton implements Automaton {
             }
         }
         if (overruled == null || objections == 0) {
-            search.learnFromFailure(seed);
+            // A step that was too large may fit later, so its failure proves nothing.
+            if (oversize == null) {
+                search.learnFromFailure(seed);
+            }
             seeds.park(seed, candidate.reads);
         } else if (objections == 1
                 && leniency == Leniency.NONE
@@ -259,8 +270,17 @@ final class SearchAutomaton implements Automaton {
         if (failure != null) {
             return effects.setAside(search.flow, failure, step);
         }
-        return effects.describe(search.flow, step)
-                || (effects.isTooLarge(search.flow, step) && effects.refuseAsTooLarge(search.flow, step));
+        if (effects.describe(search.flow, step)) {
+            return true;
+        }
+        return effects.isTooLarge(search.flow, step) && (effects.refuseAsTooLarge(search.flow, step) || passOver(step));
+    }
+
+    private boolean passOver(Step step) {
+        OversizeSteps passedOver = Objects.requireNonNullElseGet(oversize, () -> new OversizeSteps(circuit));
+        passedOver.add(step, seen, Effects.whyTooLarge(search.flow, step));
+        oversize = passedOver;
+        return false;
     }
 
     private void addReasons(Judge verdict, boolean maySieve, Step step) {

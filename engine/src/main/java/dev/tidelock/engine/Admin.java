@@ -93,6 +93,9 @@ public interface Admin {
      */
     void limitStoredBytes(long bytes);
 
+    /** Lets one step's expressions add so much, if that is more than half of what may be stored. */
+    void allowStepBytes(long bytes);
+
     /** Sets how much of the heap the requests that wait may take. Past that, more are rejected. */
     void limitWaitingBytes(long bytes);
 

@@ -53,5 +53,10 @@ public interface Engine {
     /** Whether the last turn ran out of time, so that {@link #fire} has more to do at once. */
     boolean isBehind();
 
+    /** How many rejections and unknown outcomes wait for a commit. They are in no record, and no other limit counts them. */
+    default int untoldAnswers() {
+        return 0;
+    }
+
     Admin admin();
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable item: JSON text exactly as it was sent, or opaque bytes. */
@@ -25,7 +26,11 @@ public final class Value {
 
     private static final int PIECE_BYTES = 120 << 10;
 
-    private final ByteString bytes;
+    private record Stowed(Supplier<ByteString> source) {}
+
+    /** The bytes, or a {@link Stowed}. A thread that still sees the former is none the worse. */
+    private Object content;
+
     private final boolean opaque;
 
     // Asked for long after the bytes have left the processor's cache.
@@ -36,7 +41,7 @@ public final class Value {
     private boolean shared;
 
     public Value(ByteString bytes, boolean opaque) {
-        this.bytes = bytes;
+        this.content = bytes;
         this.opaque = opaque;
         this.size = bytes.size();
     }
@@ -58,7 +63,18 @@ public final class Value {
     }
 
     public ByteString bytes() {
-        return bytes;
+        Object now = content;
+        return now instanceof Stowed stowed ? stowed.source().get() : (ByteString) now;
+    }
+
+    /** Lets go of the bytes. From now on they are fetched from the source each time. */
+    public void stow(Supplier<ByteString> source) {
+        content = new Stowed(source);
+        decoded = null;
+    }
+
+    public boolean isStowed() {
+        return content instanceof Stowed;
     }
 
     public boolean opaque() {
@@ -86,7 +102,7 @@ public final class Value {
     public long fingerprint() {
         if (fingerprint == 0) {
             long hash = Hashing.farmHashFingerprint64()
-                    .hashBytes(bytes.toByteArray())
+                    .hashBytes(bytes().toByteArray())
                     .asLong();
             fingerprint = (opaque ? ~hash : hash) | 1;
         }
@@ -104,7 +120,11 @@ public final class Value {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Value that && opaque == that.opaque && bytes.equals(that.bytes);
+        return this == other
+                || (other instanceof Value that
+                        && opaque == that.opaque
+                        && size == that.size
+                        && bytes().equals(that.bytes()));
     }
 
     @Override
@@ -115,7 +135,7 @@ public final class Value {
     @JsonValue
     @Override
     public String toString() {
-        return opaque ? "\"<" + size() + " opaque bytes>\"" : bytes.toStringUtf8();
+        return opaque ? "\"<" + size() + " opaque bytes>\"" : bytes().toStringUtf8();
     }
 
     private static ByteString inPieces(ByteString bytes) {

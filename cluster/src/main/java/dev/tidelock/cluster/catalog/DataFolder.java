@@ -74,6 +74,10 @@ public final class DataFolder implements AutoCloseable {
         return disk;
     }
 
+    public Path directory() {
+        return directory;
+    }
+
     public Path groups() {
         return directory.resolve("groups");
     }

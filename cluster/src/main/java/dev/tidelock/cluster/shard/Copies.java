@@ -64,6 +64,7 @@ public final class Copies {
         this.folder = folder;
         this.context = new Copy.Context(
                 transport.loop(),
+                folder.directory(),
                 view,
                 leaders,
                 new Frames(transport, leaders, running::get, tally),

@@ -13,6 +13,7 @@ import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.StateMachine;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class Copy implements LocalCopy {
 
     record Context(
             Loop loop,
+            Path folder,
             CatalogView view,
             Leaders leaders,
             Frames frames,
@@ -69,7 +71,12 @@ public final class Copy implements LocalCopy {
         this.context = context;
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())
-                : new ShardMachine(shard, new EngineTerms(), feeds);
+                : new ShardMachine(
+                        shard,
+                        new EngineTerms(),
+                        feeds,
+                        new OverflowFiles(
+                                shard, context.folder(), () -> heapShare().mostInHeapBytes()));
     }
 
     static String groupId(int shard) {
@@ -148,17 +155,18 @@ public final class Copy implements LocalCopy {
     void shareHeap() {
         EngineHost current = host();
         if (current != null) {
-            long bytes = heapShare();
-            current.submit(0, engine -> limit(engine, bytes));
+            HeapShare share = heapShare();
+            current.submit(0, engine -> limit(engine, share));
         }
     }
 
-    private static void limit(Engine engine, long shareBytes) {
-        engine.admin().limitStoredBytes(shareBytes);
-        engine.admin().limitWaitingBytes(shareBytes);
+    private static void limit(Engine engine, HeapShare share) {
+        engine.admin().limitStoredBytes(share.bytes());
+        engine.admin().limitWaitingBytes(share.bytes());
+        engine.admin().allowStepBytes(share.stepBytes());
     }
 
-    private long heapShare() {
+    private HeapShare heapShare() {
         return HeapShare.of(shard, context.view().get(), Runtime.getRuntime().maxMemory());
     }
 

@@ -7,8 +7,13 @@ import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.Limits;
 
-/** How much of the heap one shard's items and clients may take. Its other copies are taken to have as large a heap. */
-final class HeapShare {
+/**
+ * How much of the heap one shard may take. Its other copies are taken to have as large a heap.
+ *
+ * @param copies how many the most crowded of the shard's servers has
+ * @param heapBytes what the connectors themselves leave of the heap
+ */
+record HeapShare(int copies, long heapBytes) {
     /** A server usually has four stores: its leader's two, and two others'. Together they get a third. */
     private static final int USUAL_SHARES = 12;
 
@@ -17,12 +22,13 @@ final class HeapShare {
 
     private static final long ROOM_FOR_ONE_READER = Limits.KEPT_BYTES + Limits.KEPT_BYTES / 4;
 
-    private HeapShare() {}
+    /** A step's values are copied on their way to the disks, and each of a server's shards may have one under way. */
+    private static final int STEPS_PER_COPY = 5;
 
-    static long of(int shard, Catalog catalog, long heapBytes) {
+    static HeapShare of(int shard, Catalog catalog, long heapBytes) {
         Multiset<String> copies = HashMultiset.create();
         catalog.dataShards().forEach(any -> copies.addAll(any.holders()));
-        return of(
+        return new HeapShare(
                 catalog.copies(shard).stream().mapToInt(copies::count).max().orElse(Shard.COPIES),
                 heapBytes - Math.min(connectorBytes(shard, catalog), Footprint.limit(heapBytes)));
     }
@@ -32,11 +38,21 @@ final class HeapShare {
         return connectorBytes(shard, catalog) <= Footprint.limit(heapBytes);
     }
 
-    /** @param copies how many the most crowded of the shard's servers has */
-    static long of(int copies, long heapBytes) {
+    /** For its items and clients. */
+    long bytes() {
         return Math.min(
                 Math.max(ROOM_FOR_ONE_READER, heapBytes / USUAL_SHARES),
                 heapBytes / SHARES_PER_COPY / Math.max(1, copies));
+    }
+
+    /** A copy that has been given more values than this keeps the rest on disk. */
+    long mostInHeapBytes() {
+        return 2 * bytes();
+    }
+
+    /** For what one step's expressions make. */
+    long stepBytes() {
+        return heapBytes / STEPS_PER_COPY / Math.max(Shard.COPIES, copies);
     }
 
     private static long connectorBytes(int shard, Catalog catalog) {

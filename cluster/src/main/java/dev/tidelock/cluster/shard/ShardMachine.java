@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.automaton.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
@@ -55,6 +56,7 @@ final class ShardMachine implements StateMachine {
 
     private final Leading leading;
     private final Feeds feeds;
+    private final Overflow overflow;
     private final Map<String, Long> fences = new HashMap<>();
     private final Backlog backlog = new Backlog();
 
@@ -72,10 +74,11 @@ final class ShardMachine implements StateMachine {
     private volatile long installs;
     private volatile long appliedBytes;
 
-    ShardMachine(int shard, Leading leading, Feeds feeds) {
+    ShardMachine(int shard, Leading leading, Feeds feeds, Overflow overflow) {
+        this.overflow = overflow;
         this.leading = leading;
         this.feeds = feeds;
-        state = CommittedState.empty(shard);
+        state = CommittedState.empty(shard, overflow);
     }
 
     static byte[] engineRecord(Turn turn) {
@@ -161,7 +164,7 @@ final class ShardMachine implements StateMachine {
         }
         used = !fences.isEmpty();
         backlog.clear();
-        state = CommittedState.restore(snapshot);
+        state = CommittedState.restore(snapshot, overflow);
         state.date(EngineHost.nowNanos());
         installs = state.installs();
     }

@@ -17,6 +17,9 @@ import java.util.function.Function;
 final class Turns {
     static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
 
+    /** A request of a few bytes can get this many. Past it, the engine takes no more input until a commit. */
+    static final int MAX_UNTOLD_ANSWERS = 1 << 16;
+
     private record Appended(Turn turn, int bytes, long atNanos) {}
 
     private final Engine engine;
@@ -73,7 +76,8 @@ final class Turns {
     }
 
     boolean hasRoom() {
-        return uncommittedBytes < MAX_UNCOMMITTED_BYTES;
+        return uncommittedBytes < MAX_UNCOMMITTED_BYTES
+                && (uncommittedRecords == 0 || engine.untoldAnswers() <= MAX_UNTOLD_ANSWERS);
     }
 
     /** Whether the engine ran out of time. It goes on at once, or the gap between records would limit its rate. */

@@ -27,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,6 +78,25 @@ class EngineHostTest {
         }
         assertThat(host.behind()).isFalse();
         assertThat(host.ended()).isFalse();
+    }
+
+    @Test
+    void anEngineTakesNoMoreInputWhileTooManyRejectionsWaitForACommit() throws InterruptedException {
+        Caller deaf = Reflection.newProxy(Caller.class, (_, _, _) -> null);
+        host.submit(0, engine -> {
+            Session writer = engine.open("queue", "in", "writer", false, deaf);
+            LongStream.rangeClosed(0, Turns.MAX_UNTOLD_ANSWERS)
+                    .forEach(seq -> writer.take(seq + 1, Session.NO_TIMEOUT));
+        });
+        host.start();
+        Appended first = log.take();
+        var taken = new CountDownLatch(1);
+
+        host.submit(0, _ -> taken.countDown());
+        assertThat(taken.await(500, TimeUnit.MILLISECONDS)).isFalse();
+
+        first.completion().completed(true);
+        taken.await();
     }
 
     private void put(int writer) {

@@ -6,6 +6,7 @@ import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Part;
@@ -17,12 +18,15 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,8 +43,9 @@ class ShardMachineTest {
                     ShardSlot.madeUp(List.of()))
             .parts()
             .getFirst();
-    private final Server leader = new Server();
-    private final Server follower = new Server();
+    private final List<byte[]> log = new ArrayList<>();
+    private final Server leader = new Server(Overflow.NONE);
+    private final Server follower = new Server(Overflow.NONE);
 
     ShardMachineTest() {
         leader.machine.becameLeader(1);
@@ -75,6 +80,25 @@ class ShardMachineTest {
         assertThat(follower.itemsAsLeader()).isEqualTo(put);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyKeepsOnDiskWhatDoesNotFitItsHeap(boolean fromSnapshot, @TempDir Path folder) throws IOException {
+        Server small = new Server(new OverflowFiles(1, folder, () -> 100_000));
+        List<Value> put = put(100, number -> "\"%10000d\"".formatted(number));
+        if (fromSnapshot) {
+            var snapshot = new ByteArrayOutputStream();
+            leader.machine.snapshot().writeTo(snapshot);
+            small.machine.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+        } else {
+            log.forEach(record -> small.machine.apply(ByteBuffer.wrap(record.clone())));
+        }
+
+        List<Value> items = small.itemsAsLeader();
+
+        assertThat(items).isEqualTo(put);
+        assertThat(items.stream().filter(item -> !item.isStowed()).count()).isBetween(7L, 12L);
+    }
+
     @Test
     void theBacklogKeepsNothingOfATurnButItsRecord() {
         WeakReference<Value> waitedFor = commitATurnThatHoldsAValue();
@@ -93,8 +117,12 @@ class ShardMachineTest {
     }
 
     private List<Value> put(int count) {
+        return put(count, Integer::toString);
+    }
+
+    private List<Value> put(int count, IntFunction<String> json) {
         List<Value> values = IntStream.range(0, count)
-                .mapToObj(number -> Value.json(Integer.toString(number)))
+                .mapToObj(number -> Value.json(json.apply(number)))
                 .toList();
         Session writer = leader.engine.open("queue", "in", "writer", false, DEAF);
         for (int index = 0; index < count; index++) {
@@ -105,15 +133,20 @@ class ShardMachineTest {
     }
 
     private void commit(byte[] record) {
+        log.add(record);
         leader.machine.apply(ByteBuffer.wrap(record));
         follower.machine.apply(ByteBuffer.wrap(record.clone()));
     }
 
     @SuppressWarnings("NullAway.Init") // Set when a term begins.
     private final class Server implements ShardMachine.Leading {
-        final ShardMachine machine = new ShardMachine(part.shard(), this, new Feeds(() -> 0));
+        final ShardMachine machine;
         Engine engine;
         Function<Turn, byte[]> records;
+
+        Server(Overflow overflow) {
+            machine = new ShardMachine(part.shard(), this, new Feeds(() -> 0), overflow);
+        }
 
         byte[] turn() {
             return records.apply(engine.turn(EngineHost.nowNanos()));

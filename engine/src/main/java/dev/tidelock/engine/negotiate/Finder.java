@@ -32,6 +32,7 @@ final class Finder {
     private final Turnstile.Ticket place;
     private boolean slow;
     private boolean cancelled;
+    private long searchedWithinBytes;
     private @Nullable Aside<Found> search;
 
     /** What the latest search read, if it was made aside. */
@@ -116,7 +117,8 @@ final class Finder {
         Host host = region.context.host;
         Snapshot seen = new Snapshot(view);
         Step next = step;
-        next.limit(region.part.budget.stepBytes());
+        searchedWithinBytes = region.part.budget.stepBytes();
+        next.limit(searchedWithinBytes);
         Aside<Found> started = new Aside<>(
                 patience -> {
                     long startNanos = host.nanos();
@@ -141,7 +143,7 @@ final class Finder {
         } else {
             place.leave();
         }
-        if (woken || unchecked || found == null) {
+        if (woken || unchecked || found == null || region.part.budget.stepBytes() > searchedWithinBytes) {
             region.schedule();
         }
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.part;
 
 import com.google.common.math.LongMath;
+import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.store.Sharing;
@@ -77,6 +78,7 @@ public final class Budget {
     private long requestBytes;
     private long lentBytes;
     private long tombstones;
+    private long allowedStepBytes;
     private long limitBytes = Long.MAX_VALUE;
     private long requestLimitBytes = Long.MAX_VALUE;
     private long notchBytes = Long.MAX_VALUE;
@@ -108,9 +110,13 @@ public final class Budget {
         requestLimitBytes = newLimitBytes;
     }
 
+    public void allowSteps(long bytes) {
+        allowedStepBytes = bytes;
+    }
+
     /** What one step may add. It cannot be held back halfway, and is copied several times on its way to the disks. */
     public long stepBytes() {
-        return Math.max(LEAST_STEP_BYTES, limitBytes / 2);
+        return Math.clamp(Math.max(allowedStepBytes, limitBytes / 2), LEAST_STEP_BYTES, Step.MOST_BYTES);
     }
 
     /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */

@@ -209,7 +209,11 @@ public final class PortSession implements Session {
     }
 
     void reject(long seq, Problem problem, String message) {
-        tell(listener -> listener.rejected(seq, problem, message));
+        tellCounted(listener -> listener.rejected(seq, problem, message));
+    }
+
+    void giveUp(long seq, String reason) {
+        tellCounted(listener -> listener.unknown(seq, reason));
     }
 
     public void fail(Problem problem, String message) {
@@ -239,6 +243,17 @@ public final class PortSession implements Session {
         context.afterCommit(urgent, () -> {
             if (caller != null) {
                 message.accept(caller);
+            }
+        });
+    }
+
+    private void tellCounted(Consumer<Caller> answer) {
+        gathering = null;
+        context.untoldAnswers++;
+        context.afterCommit(() -> {
+            context.untoldAnswers--;
+            if (caller != null) {
+                answer.accept(caller);
             }
         });
     }

@@ -170,17 +170,28 @@ final class Timeouts {
             if (first.isShared() && !context.cancellations.take(sweepAgain)) {
                 return;
             }
-            Effect.Use refusal =
-                    new Effect.Use(lane.port.store.index(), lane.id, 0, first.fingerprint, null, Ledger.TIMEOUT);
-            long seq = lane.position();
-            lane.part.write(refusal);
-            context.count(Counter.REFUSALS);
-            lane.settled(seq, refusal, false);
-            lane.refresh(first.expiry == Request.Expiry.AT_ONCE && overdueNanos == 0);
-            lane.port.changed();
-            if (lane.port.kind() == End.Kind.TAKE) {
-                lane.port.region.polledUntilNanos = context.nowNanos + POLL_NANOS;
-            }
+            refuseFirst(first.fingerprint, first.expiry == Request.Expiry.AT_ONCE && overdueNanos == 0);
+        }
+    }
+
+    /** Whether a cancelled request of this seq can be {@linkplain #refuseFirst refused} without waiting, and so without room. */
+    boolean mayRefuseAtOnce(long seq) {
+        return seq == lane.position()
+                && lane.waiting.get(seq) == null
+                && !lane.isInDoubt()
+                && lane.kept.hasRoomForTimeout();
+    }
+
+    void refuseFirst(long fingerprint, boolean fleeting) {
+        Effect.Use refusal = new Effect.Use(lane.port.store.index(), lane.id, 0, fingerprint, null, Ledger.TIMEOUT);
+        long seq = lane.position();
+        lane.part.write(refusal);
+        context.count(Counter.REFUSALS);
+        lane.settled(seq, refusal, false);
+        lane.refresh(fleeting);
+        lane.port.changed();
+        if (lane.port.kind() == End.Kind.TAKE) {
+            lane.port.region.polledUntilNanos = context.nowNanos + POLL_NANOS;
         }
     }
 
@@ -219,7 +230,7 @@ final class Timeouts {
 
     private void giveUp(PortSession session, Request request, String reason) {
         if (request.sessions().contains(session)) {
-            session.tell(caller -> caller.unknown(request.seq, reason));
+            session.giveUp(request.seq, reason);
             lane.withdraw(session, request);
         }
     }

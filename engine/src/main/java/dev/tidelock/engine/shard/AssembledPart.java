@@ -113,6 +113,10 @@ final class AssembledPart {
         }
         ends.forEach(LiveEnd::changed);
         // A fragment with no ends of its own may have been offered a step while it was frozen.
+        searchAgain();
+    }
+
+    void searchAgain() {
         regions.values().forEach(Region::schedule);
     }
 

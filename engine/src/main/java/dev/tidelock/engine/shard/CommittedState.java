@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KeptTakes;
+import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
+import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Store;
 import dev.tidelock.model.Part;
 import java.io.IOException;
@@ -21,27 +23,40 @@ import org.jspecify.annotations.Nullable;
 /** A copy's committed state. */
 public final class CommittedState implements ShardState {
     private final Store store;
+    private final Spill spill;
 
-    private CommittedState(Store store) {
+    private CommittedState(Store store, Spill spill) {
+        this.spill = spill;
         this.store = store;
     }
 
     public static ShardState empty(int shard) {
-        return new CommittedState(new Store(shard));
+        return empty(shard, Overflow.NONE);
+    }
+
+    public static ShardState empty(int shard, Overflow overflow) {
+        return new CommittedState(new Store(shard), new Spill(overflow));
     }
 
     public static ShardState restore(InputStream snapshot) throws IOException {
-        return new CommittedState(Store.readFrom(snapshot));
+        return restore(snapshot, Overflow.NONE);
+    }
+
+    public static ShardState restore(InputStream snapshot, Overflow overflow) throws IOException {
+        Spill spill = new Spill(overflow);
+        return new CommittedState(Store.readFrom(snapshot, spill), spill);
     }
 
     @Override
     public void apply(ByteString record) {
         RecordReader.read(record, store::apply);
+        spill.review(store, record.size());
     }
 
     @Override
     public void applyOwn(Turn turn) {
         requireNonNull(((TurnResult) turn).written()).replay(store::apply);
+        spill.loseCount();
     }
 
     @Override

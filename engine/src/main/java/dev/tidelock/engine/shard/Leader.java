@@ -106,6 +106,11 @@ final class Leader implements Engine {
     }
 
     @Override
+    public int untoldAnswers() {
+        return context.untoldAnswers;
+    }
+
+    @Override
     public Admin admin() {
         return parts;
     }

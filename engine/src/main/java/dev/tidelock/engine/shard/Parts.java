@@ -318,7 +318,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void limitStoredBytes(long bytes) {
-        budget.limit(bytes);
+        changeBudget(() -> budget.limit(bytes));
+    }
+
+    @Override
+    public void allowStepBytes(long bytes) {
+        changeBudget(() -> budget.allowSteps(bytes));
     }
 
     @Override
@@ -329,6 +334,15 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public Map<String, Long> counters() {
         return context.counters();
+    }
+
+    /** A step that was too large may fit afterwards. */
+    private void changeBudget(Runnable change) {
+        long stepBytes = budget.stepBytes();
+        change.run();
+        if (budget.stepBytes() > stepBytes) {
+            alive().forEach(AssembledPart::searchAgain);
+        }
     }
 
     private void change(long deployment, Runnable saved, Consumer<AssembledPart> change) {

@@ -7,6 +7,8 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,17 @@ public final class EndStore {
 
     public int index() {
         return index;
+    }
+
+    /** The items, kept takes and cells' contents of a part's ends, once for each holder. */
+    static void forEachValue(List<EndStore> ends, Consumer<Value> work) {
+        ends.stream().map(EndStore::items).distinct().forEach(items -> {
+            for (long index = items.start(); index < items.end(); index++) {
+                work.accept(items.at(index));
+            }
+        });
+        ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachValue(work)));
+        ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(work);
     }
 
     public End end() {

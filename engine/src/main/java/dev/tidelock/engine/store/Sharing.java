@@ -3,7 +3,6 @@ package dev.tidelock.engine.store;
 import dev.tidelock.model.Value;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +24,7 @@ public final class Sharing {
     public void count(List<EndStore> ends) {
         IdentityHashMap<Value, Integer> found = new IdentityHashMap<>();
         savedBytes = 0;
-        ends.stream().map(EndStore::items).distinct().forEach(items -> {
-            for (long index = items.start(); index < items.end(); index++) {
-                find(found, items.at(index));
-            }
-        });
-        ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachValue(value -> find(found, value))));
-        ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(value -> find(found, value));
+        EndStore.forEachValue(ends, value -> find(found, value));
         found.values().removeIf(holders -> holders == 0);
         further = found;
     }

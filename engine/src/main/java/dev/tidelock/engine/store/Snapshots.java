@@ -49,7 +49,7 @@ final class Snapshots {
         out.flush();
     }
 
-    static Store read(InputStream stream) throws IOException {
+    static Store read(InputStream stream, Spill spill) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(stream);
         Store store = new Store(in.readUInt32());
         ByteString first = in.readBytes();
@@ -61,6 +61,7 @@ final class Snapshots {
             } else {
                 RecordReader.readReplacing(record, value -> merge(value, known), store::apply);
             }
+            spill.review(store, record.size());
             in.resetSizeCounter();
         }
         return store;

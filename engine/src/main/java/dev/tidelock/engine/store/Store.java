@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Overflow;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -107,7 +108,11 @@ public final class Store {
     }
 
     public static Store readFrom(InputStream stream) throws IOException {
-        return Snapshots.read(stream);
+        return readFrom(stream, new Spill(Overflow.NONE));
+    }
+
+    public static Store readFrom(InputStream stream, Spill spill) throws IOException {
+        return Snapshots.read(stream, spill);
     }
 
     void describe(Consumer<Effect> out) {

@@ -61,6 +61,10 @@ public final class Context {
     private long tickets;
     private long rounds;
     public long nowNanos;
+
+    /** See {@link dev.tidelock.engine.Engine#untoldAnswers}. */
+    public int untoldAnswers;
+
     public Host host = Host.NONE;
 
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {

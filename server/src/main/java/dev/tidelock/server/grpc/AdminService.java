@@ -71,6 +71,8 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     public void call(AdminRequest request, StreamObserver<AdminReply> replies) {
         // With a handler set, a reply to a cancelled call is dropped instead of thrown.
         ((ServerCallStreamObserver<AdminReply>) replies).setOnCancelHandler(() -> {});
+        ConnectionStreams.Seat seat = CallWatch.current().seat();
+        seat.take();
         var _ = admin.call(
                         request.getMethod(),
                         request.getJsonBytes(),
@@ -79,6 +81,7 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
                         network.liveness().receipt(0))
                 .whenCompleteAsync(
                         (json, thrown) -> {
+                            seat.leave();
                             if (thrown == null) {
                                 replies.onNext(reply(json));
                                 replies.onCompleted();
@@ -93,6 +96,12 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     @Override
     public void trace(TraceRequest request, StreamObserver<AdminReply> observer) {
         var replies = (ServerCallStreamObserver<AdminReply>) observer;
+        try {
+            CallWatch.current().seat().require();
+        } catch (ApiException e) {
+            replies.onError(status(e).asException());
+            return;
+        }
         var feed = new TraceFeed(
                 admin, new Trace(request.getConnector()), PASS.get(), network.current(), new TraceFeed.Reader() {
                     @Override

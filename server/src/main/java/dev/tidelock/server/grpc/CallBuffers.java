@@ -2,7 +2,6 @@ package dev.tidelock.server.grpc;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tidelock.server.api.AnswerBudget;
-import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.metrics.Metrics;
 import io.grpc.Grpc;
@@ -11,6 +10,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,23 +44,25 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     /** A response up to this size needs no room. */
     static final int SMALL_RESPONSE_BYTES = 64 << 10;
 
-    /** An open stream that holds nothing takes up to a quarter of this. */
-    private static final int HEAP_BYTES_PER_CALL = 16 << 10;
+    private record Route(
+            @Nullable SocketAddress from, @Nullable SocketAddress to) {}
 
-    private final long mostCalls;
+    private record Client(Outlet outlet, ConnectionStreams streams) {}
+
+    private final StreamQuota quota;
     private final long limitBytes;
     private final Metrics metrics;
     private final BufferPool pool = new BufferPool(this::count);
     private final Set<CallWatch> calls = ConcurrentHashMap.newKeySet();
     private final RateLimiter warnings = RateLimiter.create(0.1);
-    private final Map<SocketAddress, Outlet> outlets = new ConcurrentHashMap<>();
+    private final Map<Route, Client> clients = new ConcurrentHashMap<>();
     private final AnswerBudget responses;
     private final Unsent.Budget unsent;
 
     /** The JVM allows as much outside the heap as in it, and the traffic between servers needs its share. */
     CallBuffers(long heapBytes, Metrics metrics) {
         limitBytes = Math.max(LEAST_LIMIT_BYTES, heapBytes / 3);
-        mostCalls = heapBytes / HEAP_BYTES_PER_CALL;
+        quota = new StreamQuota(heapBytes);
         responses = new AnswerBudget(limitBytes / 2);
         unsent = new Unsent.Budget(heapBytes);
         this.metrics = metrics;
@@ -78,7 +81,13 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
                     @Override
                     public <Q, A> ServerCall.Listener<Q> interceptCall(
                             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-                        return next.startCall(CallWatch.current().watch(call), headers);
+                        Client client = clientOf(call);
+                        if (client == null) {
+                            call.close(Status.UNAVAILABLE.withDescription("the connection has closed"), new Metadata());
+                            return new ServerCall.Listener<>() {};
+                        }
+                        return next.startCall(
+                                CallWatch.current().watch(call, client.streams().seat()), headers);
                     }
                 });
     }
@@ -86,11 +95,11 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         if (accepted instanceof Channel channel) {
-            SocketAddress client = channel.remoteAddress();
-            var outlet = new Outlet();
-            channel.pipeline().addFirst(outlet);
-            outlets.put(client, outlet);
-            channel.closeFuture().addListener(_ -> outlets.remove(client, outlet));
+            Route route = new Route(channel.remoteAddress(), channel.localAddress());
+            var client = new Client(new Outlet(), new ConnectionStreams(quota, channel));
+            channel.pipeline().addFirst(client.outlet(), client.streams());
+            clients.put(route, client);
+            channel.closeFuture().addListener(_ -> clients.remove(route, client));
         }
         context.fireChannelRead(accepted);
     }
@@ -98,21 +107,20 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     /** Room for the large responses of the call that is starting on this thread. */
     AnswerBudget.Claim claim(ServerCall<?, ?> call) {
         CallWatch watch = CallWatch.current();
-        Outlet outlet = outlets.getOrDefault(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), new Outlet());
-        return responses.claim(outlet, () -> shed(watch));
-    }
-
-    /** For the stream that is starting on this thread. Calls that end by themselves, as an undeploy does, need not ask. */
-    void requireRoomForStream() {
-        if (calls.size() > mostCalls) {
-            throw Failure.TOO_MANY.because("this server has " + mostCalls + " streams open, the limit for its heap");
-        }
+        Client client = clientOf(call);
+        return responses.claim(client == null ? new Outlet() : client.outlet(), () -> shed(watch));
     }
 
     /** A queue for the responses of the call that is starting on this thread. */
     Unsent queue() {
         CallWatch watch = CallWatch.current();
         return new Unsent(unsent, () -> shed(watch));
+    }
+
+    private @Nullable Client clientOf(ServerCall<?, ?> call) {
+        return clients.get(new Route(
+                call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+                call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)));
     }
 
     private void count() {

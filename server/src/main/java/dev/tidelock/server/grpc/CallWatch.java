@@ -32,6 +32,7 @@ final class CallWatch extends ServerStreamTracer {
     private final Set<CallWatch> running;
     private @Nullable ServerCall<?, ?> call;
     private Context.@Nullable CancellableContext context;
+    private ConnectionStreams.@Nullable Seat seat;
     private long requestsWanted;
     private volatile boolean shed;
     private volatile Ending ending = Ending.OTHERWISE;
@@ -49,7 +50,8 @@ final class CallWatch extends ServerStreamTracer {
     }
 
     /** Returns the call for the service to use. */
-    <Q, A> ServerCall<Q, A> watch(ServerCall<Q, A> started) {
+    <Q, A> ServerCall<Q, A> watch(ServerCall<Q, A> started, ConnectionStreams.Seat streamsSeat) {
+        seat = streamsSeat;
         call = started;
         running.add(this);
         return new SimpleForwardingServerCall<>(started) {
@@ -69,6 +71,10 @@ final class CallWatch extends ServerStreamTracer {
                 }
             }
         };
+    }
+
+    ConnectionStreams.Seat seat() {
+        return Objects.requireNonNull(seat);
     }
 
     /** The server is not reading, a request has partly arrived, or the client is not reading. */
@@ -112,6 +118,9 @@ final class CallWatch extends ServerStreamTracer {
     @Override
     public void streamClosed(Status status) {
         running.remove(this);
+        if (seat != null) {
+            seat.leave();
+        }
         ending = switch (status.getCode()) {
             case CANCELLED, DEADLINE_EXCEEDED -> shed ? Ending.OTHERWISE : Ending.CANCELLED;
             case UNAVAILABLE ->

@@ -42,14 +42,14 @@ public final class GrpcServer implements Closeable {
     private static final long KEEPALIVE_SECONDS = 10;
 
     // They would print a stack trace for each client that speaks the wrong protocol, and for each stream that is reset
-    // with responses unsent. The fields keep the settings alive.
+    // with responses unsent or as a stray. The fields keep the settings alive.
     private static final Logger CONNECTION_LOG = Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
     private static final Logger STREAM_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
     static {
         CONNECTION_LOG.setLevel(Level.WARNING);
-        STREAM_LOG.setFilter(entry ->
-                !(entry.getThrown() instanceof Http2Exception cause && cause.error() == Http2Error.STREAM_CLOSED));
+        STREAM_LOG.setFilter(entry -> !(entry.getThrown() instanceof Http2Exception cause
+                && (cause.error() == Http2Error.STREAM_CLOSED || cause.error() == Http2Error.ENHANCE_YOUR_CALM)));
     }
 
     private final Server server;
@@ -88,7 +88,7 @@ public final class GrpcServer implements Closeable {
                                     network,
                                     roundTrips);
                             stream.start(() -> {
-                                buffers.requireRoomForStream();
+                                CallWatch.current().seat().require();
                                 return gatekeeper.admit(headers.get(AUTHORIZATION));
                             });
                             return stream;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Quarters;
@@ -450,6 +451,55 @@ class MemoryTest {
 
         assertThat(writer.hears()).containsExactly("1 refused", "2 completed");
         assertThat(reader.completions()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStepThatIsTooLargeIsExplainedAndFiresOnceItFits(boolean shareGrows) {
+        Lockstep cluster = new Lockstep(
+                "(in, out[1..20]) { fifo1(in, hub) for i = 1..20 transformer<\"value + ''\">(hub, out[i]) }", "");
+        Admin admin = cluster.host(0).engine.admin();
+        admin.limitStoredBytes(20 * MEBIBYTE);
+        List<Service> readers = each(20, index -> cluster.open("out[" + index + "]"));
+        cluster.open("in").put(text(1_000_000));
+        readers.forEach(Service::take);
+        cluster.run(50);
+        int region = admin.report().getFirst().ends().stream()
+                .filter(end -> end.name().equals("out[1]"))
+                .findFirst()
+                .orElseThrow()
+                .region();
+        List<Explanation> answers = new ArrayList<>();
+        admin.why(1, region, 0, End.Kind.TAKE, "out[1]", answers::add);
+        cluster.run(50);
+        assertThat(completions(readers)).isZero();
+
+        if (shareGrows) {
+            admin.limitStoredBytes(60 * MEBIBYTE);
+        } else {
+            admin.allowStepBytes(30 * MEBIBYTE);
+        }
+        cluster.run(50);
+
+        assertThat(completions(readers)).isEqualTo(20);
+        assertThat(answers.getFirst().causes())
+                .extracting(Explanation.Cause::name)
+                .containsExactly(
+                        "its step would move over 10485760 bytes of different values, which is all that its servers' heaps allow");
+    }
+
+    @Test
+    void cancelledPutsNeedNoRoomToBeRefused() {
+        Lockstep cluster = new Lockstep("(in, out, in2, out2) { sync(in, out) sync(in2, out2) }", "");
+        cluster.host(0).engine.admin().limitWaitingBytes(4 * MEBIBYTE);
+        Service hoarder = cluster.open("in2");
+        IntStream.range(0, 50).forEach(_ -> hoarder.put(bytes(100_000)));
+        Service writer = cluster.open("in");
+
+        IntStream.rangeClosed(1, 100).forEach(seq -> writer.session.put(seq, bytes(100_000), Session.CANCELLED));
+        cluster.run(50);
+
+        assertThat(writer.refusals()).isEqualTo(100);
     }
 
     @Test

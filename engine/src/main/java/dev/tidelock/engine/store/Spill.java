@@ -1,0 +1,68 @@
+package dev.tidelock.engine.store;
+
+import com.google.common.collect.Sets;
+import dev.tidelock.engine.Overflow;
+import dev.tidelock.model.Value;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Moves a store's values to the {@link Overflow} when the heap has too many. It counts them only when that could be so. */
+public final class Spill {
+    /** A smaller value would take as much heap afterwards. */
+    private static final int SMALLEST_BYTES = 32;
+
+    private final Overflow overflow;
+    private long roomBytes;
+    private long countedBytes;
+    private boolean failed;
+
+    public Spill(Overflow overflow) {
+        this.overflow = overflow;
+    }
+
+    /** The store has got values that nobody here has counted, as a leader's does. */
+    public void loseCount() {
+        roomBytes = 0;
+    }
+
+    /** The store has applied a record of this size. */
+    public void review(Store store, int recordBytes) {
+        roomBytes -= recordBytes;
+        if (roomBytes >= 0) {
+            return;
+        }
+        long limitBytes = overflow.limitBytes();
+        long leastRoomBytes = limitBytes / 4;
+        countedBytes = 0;
+        forEachInHeap(store, value -> countedBytes += value.size());
+        if (countedBytes > limitBytes) {
+            countedBytes = 0;
+            failed = false;
+            forEachInHeap(store, value -> keepOrStow(value, limitBytes - leastRoomBytes));
+        }
+        roomBytes = Math.max(leastRoomBytes, limitBytes - countedBytes);
+    }
+
+    private void keepOrStow(Value value, long mostBytes) {
+        if (!failed && countedBytes + value.size() > mostBytes) {
+            var stowed = overflow.stow(value.bytes());
+            if (stowed != null) {
+                value.stow(stowed);
+                return;
+            }
+            failed = true;
+        }
+        countedBytes += value.size();
+    }
+
+    private static void forEachInHeap(Store store, Consumer<Value> work) {
+        Set<Value> seen = Sets.newIdentityHashSet();
+        for (PartStore part : store.parts()) {
+            EndStore.forEachValue(part.ends(), value -> {
+                if (value.size() >= SMALLEST_BYTES && !value.isStowed() && (!value.isShared() || seen.add(value))) {
+                    work.accept(value);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.tidelock.server.grpc;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's part of the {@link StreamQuota}, on that connection's thread. gRPC keeps all of a stream until both
+ * sides have closed it, so refusing one frees nothing. While the server has too many strays, a connection that has more
+ * than a few is not read until they have been reset.
+ */
+final class ConnectionStreams extends ChannelDuplexHandler {
+    private static final int FREE_STRAYS = 4;
+    private static final long RETRY_MILLIS = 100;
+
+    /** One stream's claim to be served. */
+    final class Seat {
+        private final int stream;
+
+        private Seat(int stream) {
+            this.stream = stream;
+        }
+
+        /** @throws dev.tidelock.server.api.ApiException if there is none */
+        void require() {
+            quota.requireSeat(seated.size());
+            take();
+        }
+
+        /** For a call that is bounded elsewhere and ends by itself, as an undeploy does. */
+        void take() {
+            quota.countSeats(seated.add(stream) ? 1 : 0);
+        }
+
+        void leave() {
+            quota.countSeats(seated.remove(stream) ? -1 : 0);
+            if (!reviewDue) {
+                reviewDue = true;
+                channel.eventLoop().execute(ConnectionStreams.this::review);
+            }
+        }
+    }
+
+    private final StreamQuota quota;
+    private final Channel channel;
+    private final Set<Integer> seated = new HashSet<>(0);
+
+    /** Null until the protocol has been negotiated. */
+    private @Nullable Http2ConnectionHandler http2;
+
+    private int strays;
+    private boolean reviewDue;
+    private boolean paused;
+
+    ConnectionStreams(StreamQuota quota, Channel channel) {
+        this.quota = quota;
+        this.channel = channel;
+    }
+
+    /** That of the stream whose headers are being read. */
+    Seat seat() {
+        return new Seat(requireNonNull(http2()).connection().remote().lastStreamCreated());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        context.fireChannelRead(bytes);
+        review();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        context.fireChannelInactive();
+        review();
+    }
+
+    /** The HTTP/2 handler asks for more by itself. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+        if (!paused) {
+            context.read();
+        }
+    }
+
+    private void review() {
+        reviewDue = false;
+        if (recount() && !paused) {
+            pause(true);
+            // Behind gRPC's own task, which writes the refusals.
+            channel.eventLoop().execute(this::resetStrays);
+        }
+    }
+
+    /** Returns whether this connection has too many strays. */
+    private boolean recount() {
+        Http2ConnectionHandler handler = channel.isActive() ? http2() : null;
+        int now = handler == null ? 0 : Math.max(0, handler.connection().numActiveStreams() - seated.size());
+        if (now != strays) {
+            quota.countStrays(now - strays);
+            strays = now;
+        }
+        return strays > FREE_STRAYS && quota.hasTooManyStrays();
+    }
+
+    private void resetStrays() {
+        if (recount()) {
+            Http2ConnectionHandler handler = requireNonNull(http2);
+            ChannelHandlerContext context = channel.pipeline().context(handler);
+            straysOf(handler).stream()
+                    .sorted(Comparator.comparing(ConnectionStreams::hasEnded))
+                    .skip(FREE_STRAYS)
+                    .filter(stream -> !stream.isResetSent())
+                    .forEach(stream -> reset(handler, context, stream));
+            channel.flush();
+        }
+        // A stream goes only once its reset is written, which takes a client that reads.
+        if (recount()) {
+            var _ = channel.eventLoop().schedule(this::resetStrays, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            pause(false);
+        }
+    }
+
+    /** Oldest first. */
+    private List<Http2Stream> straysOf(Http2ConnectionHandler handler) {
+        List<Http2Stream> found = new ArrayList<>();
+        try {
+            handler.connection().forEachActiveStream(stream -> seated.contains(stream.id()) || found.add(stream));
+        } catch (Http2Exception e) {
+            throw new IllegalStateException("only a visitor throws this", e);
+        }
+        return found;
+    }
+
+    private static void reset(Http2ConnectionHandler handler, ChannelHandlerContext context, Http2Stream stream) {
+        if (hasEnded(stream)) {
+            var _ = handler.resetStream(context, stream.id(), Http2Error.NO_ERROR.code(), context.newPromise());
+        } else {
+            // This way gRPC hears of it. It is not REFUSED_STREAM, which would promise that the call has done nothing.
+            handler.onError(
+                    context,
+                    false,
+                    Http2Exception.streamError(stream.id(), Http2Error.ENHANCE_YOUR_CALM, "too many streams"));
+        }
+    }
+
+    private static boolean hasEnded(Http2Stream stream) {
+        return stream.state() == Http2Stream.State.HALF_CLOSED_LOCAL;
+    }
+
+    private void pause(boolean now) {
+        paused = now;
+        channel.config().setAutoRead(!now);
+    }
+
+    private @Nullable Http2ConnectionHandler http2() {
+        if (http2 == null) {
+            http2 = channel.pipeline().get(Http2ConnectionHandler.class);
+        }
+        return http2;
+    }
+}
