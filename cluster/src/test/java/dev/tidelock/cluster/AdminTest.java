@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -170,6 +172,43 @@ class AdminTest {
             List<Trace.Step> all = List.copyOf(steps);
             assertThat(all.stream().mapToLong(step -> 1 + step.skipped()).sum())
                     .isGreaterThanOrEqualTo(itemOf(all.getLast()));
+        }
+    }
+
+    @Test
+    void traceCountsTheStepsOfALeaderThatDied(@TempDir Path directory) {
+        try (TestCluster own = TestCluster.start(directory, "a1", "b1", "c1")) {
+            own.deploy("dies", "main(in, out) { fifo<100000>(in, out) }");
+            TestClient in = new TestClient(own, "dies", "in");
+            in.put(0);
+            String leader = Objects.requireNonNull(own.shardOf("dies", "in").leader());
+            Queue<Trace.Step> steps = new ConcurrentLinkedQueue<>();
+            var polling = new CompletableFuture<Void>();
+            Runnable stop = own.member(leader.equals("a1") ? "b1" : "a1")
+                    .admin()
+                    .trace(new Trace("dies"), step -> {
+                        steps.add(step);
+                        polling.join();
+                    });
+            var last = new AtomicInteger();
+            Supplier<Integer> putOne = () -> {
+                in.put(last.incrementAndGet());
+                return steps.isEmpty() ? 0 : itemOf(List.copyOf(steps).getLast());
+            };
+            TestCluster.await(putOne, shown -> shown > 0);
+            IntStream.range(0, 5).forEach(_ -> putOne.get());
+            int beforeCrash = last.get();
+            own.crash(leader);
+            polling.complete(null);
+
+            TestCluster.await(putOne, shown -> shown > beforeCrash);
+            stop.run();
+            List<Trace.Step> all = List.copyOf(steps);
+            assertThat(all.stream()
+                            .skip(1)
+                            .mapToLong(step -> 1 + step.skipped())
+                            .sum())
+                    .isEqualTo(itemOf(all.getLast()) - itemOf(all.getFirst()));
         }
     }
 

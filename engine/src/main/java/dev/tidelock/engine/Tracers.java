@@ -6,12 +6,24 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Who listens to one part's steps, for as long as it runs under one leader. Steps are numbered from 1 whether or not
- * anybody listens, so a listener can tell how many it has missed. It belongs to the engine's thread.
+ * Who listens to one part's steps, for as long as it runs under one leader. Steps are numbered through the part's
+ * life whether or not anybody listens, so a listener can tell how many it has missed. It belongs to the engine's thread.
  */
 public final class Tracers {
     private final List<Consumer<TracedStep>> listeners = new ArrayList<>(0);
-    private final AtomicLong steps = new AtomicLong();
+    private final AtomicLong steps;
+    private final int origin;
+
+    /** @param steps how many the part took under earlier leaders */
+    public Tracers(int origin, long steps) {
+        this.origin = origin;
+        this.steps = new AtomicLong(steps);
+    }
+
+    /** The shard on which the part was deployed. */
+    public int origin() {
+        return origin;
+    }
 
     /** Tells the listener of each saved step, until the result is run. */
     public Runnable add(Consumer<TracedStep> listener) {

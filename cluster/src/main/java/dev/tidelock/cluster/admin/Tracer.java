@@ -11,6 +11,7 @@ import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Taps;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -34,8 +35,8 @@ final class Tracer {
     private final Calls calls;
     private final LeaderCalls leaders;
     private final Consumer<Trace.Step> listener;
-    private final Map<Queries.PartOf, Cursor> cursors = new LinkedHashMap<>();
-    private final Set<Queries.PartOf> unansweredSinceStart = new HashSet<>();
+    private final Map<Name, Cursor> cursors = new LinkedHashMap<>();
+    private final Set<Long> runningAtStart = new HashSet<>();
     private long skipped;
 
     Tracer(String connector, CatalogView view, Calls calls, LeaderCalls leaders, Consumer<Trace.Step> listener) {
@@ -48,7 +49,7 @@ final class Tracer {
 
     /** Returns, with what stops it, once every shard that answers is tapped. */
     Runnable start() {
-        unansweredSinceStart.addAll(presentParts());
+        presentParts().forEach(part -> runningAtStart.add(part.deployment()));
         poll();
         Future<?> polling = calls.background(() -> {
             while (true) {
@@ -61,14 +62,16 @@ final class Tracer {
 
     private void poll() {
         Set<Queries.PartOf> present = presentParts();
-        Set<Queries.PartOf> parts = new LinkedHashSet<>(cursors.keySet());
+        Set<Queries.PartOf> parts = new LinkedHashSet<>();
+        cursors.values().stream().filter(cursor -> !cursor.isAmong(present)).forEach(cursor -> parts.add(cursor.place));
         parts.addAll(present);
         Map<Queries.PartOf, Taps.Steps> answers = calls.answers(
                 parts, part -> leaders.call(part.shard(), Taps.POLL, new Taps.Poll(reader, part), POLL_PATIENCE));
         for (Queries.PartOf part : parts) {
             Taps.Steps steps = answers.get(part);
-            if (steps != null) {
-                follow(part, steps);
+            Taps.Run run = steps == null ? null : steps.run();
+            if (steps != null && run != null) {
+                follow(part, run, steps);
             } else if (!present.contains(part)) {
                 finish(part);
             }
@@ -85,51 +88,70 @@ final class Tracer {
                         .collect(Collectors.toSet());
     }
 
-    private void follow(Queries.PartOf part, Taps.Steps steps) {
-        boolean ranBefore = unansweredSinceStart.remove(part);
-        Taps.Run run = steps.run();
-        Cursor cursor = cursors.get(part);
-        if (cursor != null && !cursor.run.equals(run)) {
-            finish(part);
+    private void follow(Queries.PartOf place, Taps.Run run, Taps.Steps steps) {
+        Cursor cursor = cursors.computeIfAbsent(
+                new Name(place.deployment(), run.origin()),
+                _ -> new Cursor(place, run, runningAtStart.contains(place.deployment()) ? steps.count() : 0));
+        if (!cursor.run.equals(run)) {
+            relayRest(cursor);
         }
-        if (run != null) {
-            relay(cursors.computeIfAbsent(part, _ -> new Cursor(run, ranBefore ? steps.count() : 0)), steps);
+        cursor.place = place;
+        cursor.run = run;
+        cursor.count = steps.count();
+        relay(cursor, steps);
+    }
+
+    /** The part's deployment is over, so no later number will show what was missed. */
+    private void finish(Queries.PartOf place) {
+        for (Iterator<Cursor> each = cursors.values().iterator(); each.hasNext(); ) {
+            Cursor cursor = each.next();
+            if (cursor.place.equals(place)) {
+                relayRest(cursor);
+                skipped += Math.max(0, cursor.count - cursor.shown);
+                each.remove();
+            }
         }
     }
 
-    private void finish(Queries.PartOf part) {
-        Cursor cursor = cursors.remove(part);
-        if (cursor == null) {
-            return;
-        }
+    private void relayRest(Cursor cursor) {
         try {
-            relay(cursor, calls.call(cursor.run.server(), Taps.REST, cursor.run, POLL_PATIENCE));
+            Taps.Steps rest = calls.call(cursor.run.server(), Taps.REST, cursor.run, POLL_PATIENCE);
+            cursor.count = Math.max(cursor.count, rest.count());
+            relay(cursor, rest);
         } catch (ClusterException e) {
-            // What the run did after its last poll is lost with its server.
+            // The steps after its last poll cannot be shown, but the part's next leader has their count.
         }
-        skipped += Math.max(0, cursor.count - cursor.shown);
     }
 
     private void relay(Cursor cursor, Taps.Steps steps) {
-        cursor.count = Math.max(cursor.count, steps.count());
         for (Taps.Numbered numbered : steps.all()) {
             skipped += Math.max(0, numbered.number() - cursor.shown - 1);
-            cursor.shown = Math.max(cursor.shown, numbered.number());
+            // The numbers go back only if a shard is restored.
+            cursor.shown = numbered.number();
             Trace.Step step = numbered.step();
             listener.accept(new Trace.Step(step.step(), step.negotiated(), step.server(), step.uses(), skipped));
             skipped = 0;
         }
     }
 
-    /** How far a run has been followed. */
+    /** Of a part, wherever it moves. */
+    private record Name(long deployment, int origin) {}
+
+    /** How far a part has been followed, and where it last answered. */
     private static final class Cursor {
-        final Taps.Run run;
+        Queries.PartOf place;
+        Taps.Run run;
         long shown;
         long count;
 
-        Cursor(Taps.Run run, long shown) {
+        Cursor(Queries.PartOf place, Taps.Run run, long shown) {
+            this.place = place;
             this.run = run;
             this.shown = shown;
+        }
+
+        boolean isAmong(Set<Queries.PartOf> parts) {
+            return parts.stream().anyMatch(part -> part.deployment() == place.deployment());
         }
     }
 }

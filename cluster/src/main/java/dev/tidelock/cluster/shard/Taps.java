@@ -33,17 +33,17 @@ public final class Taps {
     /** {@code reader} is a name that no other trace uses. */
     public record Poll(String reader, Queries.PartOf part) {}
 
-    /** One part under one leader, as a reader follows it. */
-    public record Run(String reader, String server, String id) {}
+    /** One part under one leader, as a reader follows it. {@code origin} tells it from its deployment's other parts. */
+    public record Run(String reader, String server, String id, int origin) {}
 
-    /** A step, and its place in its run. */
+    /** A step, and its place among its part's. */
     public record Numbered(long number, Trace.Step step) {}
 
     /**
      * The steps since the poll before.
      *
      * @param run null if the shard does not have the part
-     * @param count how many steps the run has taken
+     * @param count how many steps the part has taken
      */
     public record Steps(@Nullable Run run, long count, List<Numbered> all) {}
 
@@ -100,7 +100,7 @@ public final class Taps {
 
     /** On the engine's thread. */
     private Run keepOpen(String reader, EngineHost host, Tracers tracers) {
-        var run = new Run(reader, self, runIds.getUnchecked(tracers));
+        var run = new Run(reader, self, runIds.getUnchecked(tracers), tracers.origin());
         runs.put(run.id(), tracers);
         Tap open = taps.get(run);
         if (open != null) {

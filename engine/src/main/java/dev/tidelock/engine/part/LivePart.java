@@ -38,7 +38,7 @@ public final class LivePart {
     public final RoundLoad.Share rounds;
     public final Budget budget;
     public final Budget.Account account;
-    public final Tracers tracers = new Tracers();
+    public final Tracers tracers;
     public long waitingBytes;
     public long keptBytes;
     public long steps;
@@ -62,6 +62,7 @@ public final class LivePart {
         this.whereabouts = new Whereabouts(store);
         Effect.Locate own = store.location();
         this.self = new Chain(own.origin(), ((long) own.moves() << Integer.SIZE) + context.term());
+        this.tracers = new Tracers(own.origin(), store.steps());
         store.sharing().count(store.ends());
         this.account = budget.new Account(store.sharing());
         this.changedInRecord = new long[store.ends().size()];
@@ -100,6 +101,13 @@ public final class LivePart {
         };
         if (changedEnd >= 0) {
             changedInRecord[changedEnd] = context.openRecord();
+        }
+    }
+
+    /** To be called in the turn of the steps, so that a later leader goes on from the right number. */
+    public void saveStepCount() {
+        if (tracers.steps() > store.steps()) {
+            write(new Effect.Steps(tracers.steps()));
         }
     }
 

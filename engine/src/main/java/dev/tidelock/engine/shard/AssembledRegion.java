@@ -73,5 +73,6 @@ final class AssembledRegion extends Region implements Topology {
     protected void run() {
         commit.coordinator.decideReadyRounds();
         negotiation.plan();
+        part.saveStepCount();
     }
 }

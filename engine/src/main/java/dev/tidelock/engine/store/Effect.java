@@ -38,6 +38,9 @@ public sealed interface Effect {
     /** Step numbers below {@code limit} may have been given out. */
     record ReserveSteps(long limit) implements Effect {}
 
+    /** The part has decided so many steps in all, on this shard and those that it has moved from. */
+    record Steps(long count) implements Effect {}
+
     record AddClient(int end, int lane, String name, long done) implements Effect {}
 
     record ForgetClient(int end, int lane) implements Effect {}

@@ -33,6 +33,7 @@ public final class PartStore {
     private final List<Effect.Orphan> orphans = new ArrayList<>();
     private final Sharing sharing = new Sharing();
     private Stage stage = Stage.RUNNING;
+    private long steps;
 
     private record Coordinator(int region, int shard) {
         static Coordinator of(RoundId round) {
@@ -59,6 +60,10 @@ public final class PartStore {
 
     public Stage stage() {
         return stage;
+    }
+
+    public long steps() {
+        return steps;
     }
 
     /** Of the connector's parts that have moved or may. */
@@ -119,6 +124,7 @@ public final class PartStore {
     void apply(Effect effect) {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
+            case Effect.Steps counted -> steps = counted.count();
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
             case Effect.Await await ->
                 ends.get(await.end()).ledger(await.lane()).save(await);
@@ -180,6 +186,9 @@ public final class PartStore {
             }
         }
         Consumer<Effect> out = runs.get();
+        if (steps > 0) {
+            out.accept(new Effect.Steps(steps));
+        }
         orphans.forEach(out);
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));

@@ -78,6 +78,7 @@ public final class RecordReader {
         return switch (tag) {
             case Format.USE -> use();
             case Format.SELECT -> new Effect.Select(number());
+            case Format.STEPS -> new Effect.Steps(number());
             case Format.DONE -> new Effect.Done(end(), small(), number());
             case Format.AWAIT ->
                 new Effect.Await(end(), small(), number(), number(), new Effect.Terms(number(), number(), value()));

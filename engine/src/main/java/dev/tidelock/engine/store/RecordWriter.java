@@ -54,7 +54,8 @@ public final class RecordWriter {
                 version = Math.max(version, Format.WAITING_VERSION);
             } else if (effect instanceof Effect.Generation
                     || effect instanceof Effect.Tombstone
-                    || effect instanceof Effect.Since) {
+                    || effect instanceof Effect.Since
+                    || effect instanceof Effect.Steps) {
                 version = Format.GENERATIONS_VERSION;
             }
         } catch (IOException e) {
@@ -92,6 +93,10 @@ public final class RecordWriter {
                 use(use);
             }
             case Effect.Select select -> numbers(Format.SELECT, select.deployment());
+            case Effect.Steps steps -> {
+                number(Format.STEPS);
+                number(steps.count());
+            }
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
             case Effect.Await await -> {
                 numbers(Format.AWAIT, await.end(), await.lane(), await.firstSeq(), await.lastSeq());

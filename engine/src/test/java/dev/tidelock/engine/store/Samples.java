@@ -64,7 +64,8 @@ final class Samples {
         return List.of(
                 new Effect.Generation(IN, 0, Long.MAX_VALUE),
                 new Effect.Tombstone(OUT, Long.MIN_VALUE, -12),
-                new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L));
+                new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L),
+                new Effect.Steps(5_000_000_000L));
     }
 
     private static List<Effect> waitingEffects() {
