@@ -196,7 +196,7 @@ class AdminTest {
                 return steps.isEmpty() ? 0 : itemOf(List.copyOf(steps).getLast());
             };
             TestCluster.await(putOne, shown -> shown > 0);
-            IntStream.range(0, 5).forEach(_ -> putOne.get());
+            IntStream.range(0, 5).forEach(_ -> in.put(last.incrementAndGet()));
             int beforeCrash = last.get();
             own.crash(leader);
             polling.complete(null);

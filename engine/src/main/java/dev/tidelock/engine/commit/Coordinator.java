@@ -16,11 +16,14 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -35,7 +38,7 @@ public final class Coordinator {
     private static final int HOLDS_IN_FLIGHT = 1 << 17;
 
     /** A round is decided, and a share prepared, within one turn. */
-    private static final int HOLDS_IN_A_ROUND = 1 << 14;
+    static final int HOLDS_IN_A_ROUND = 1 << 14;
 
     private static final long BYTES_IN_FLIGHT = 8L << 20;
     /** Every hop pays for every round, so rounds on long routes are spaced, by a small part of the time that they take. */
@@ -44,6 +47,9 @@ public final class Coordinator {
     private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(75);
     private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final Comparator<Round> BY_NEXT_STEP = Comparator.comparingLong(
+            round -> round.holds.get(round.committedHolds).stepId());
+
     private final Region region;
     private final Context context;
     private final Topology topology;
@@ -51,6 +57,7 @@ public final class Coordinator {
     private final Decisions decisions;
     private final EarlyVotes earlyVotes;
     private final SecondLooks looks;
+    private final Precedence precedence;
     private final Map<Long, Round> undecided = new LinkedHashMap<>();
 
     /** Rounds that fell short. Their mirrors stay broken until the fragment has let go too, and offered afresh. */
@@ -81,6 +88,7 @@ public final class Coordinator {
         this.earlyVotes = new EarlyVotes(region, relay);
         this.looks = new SecondLooks(region, topology, relay);
         this.context = region.context;
+        this.precedence = new Precedence(context);
         this.closeRounds = new Chore(context.reporting::add, this::closeRounds);
         this.watch = new Chore(context.timers.afterMillis(10), this::watch);
     }
@@ -92,6 +100,11 @@ public final class Coordinator {
                 && holdsInFlight < HOLDS_IN_FLIGHT
                 && bytesInFlight < BYTES_IN_FLIGHT
                 && (!region.coordinatesOthers() || region.part.rounds.hasRoom(goOn));
+    }
+
+    /** Whether a step at this end must wait for one that is under way, although that does not hold it. */
+    public boolean owesFirstPlaceAt(LiveEnd end) {
+        return precedence.isOwedAt(end);
     }
 
     /**
@@ -130,7 +143,9 @@ public final class Coordinator {
                 round.predecessors.add(requireNonNull(undecided.get(end.lastRound)));
             }
         }
+        precedence.noteStep(round, holds);
         round.add(holds);
+        round.mayRelyOnAbsence |= mayRelyOnAbsence;
         looks.stepAdded(round, mayRelyOnAbsence, hasOptions);
         bytesInFlight += round.bytes;
         region.part.rounds.add(round.heldBytes() - heldBefore);
@@ -215,6 +230,7 @@ public final class Coordinator {
             return;
         }
         mayDecide = false;
+        List<Round> rivals = new ArrayList<>(0);
         for (Iterator<Round> rounds = undecided.values().iterator(); rounds.hasNext(); ) {
             Round round = rounds.next();
             if (!round.open && isReady(round)) {
@@ -222,9 +238,26 @@ public final class Coordinator {
                     reconsider();
                     return;
                 }
-                rounds.remove();
-                decide(round);
+                if (precedence.concerns(round)) {
+                    rivals.add(round);
+                } else {
+                    rounds.remove();
+                    decide(List.of(round));
+                }
             }
+        }
+        List<Round> due = rivals.isEmpty() ? rivals : precedence.dueAmong(rivals);
+        if (!due.isEmpty()) {
+            if (!context.journal.isFull()) {
+                for (Round round : due) {
+                    undecided.remove(round.id.number());
+                    // It holds all that it needs, so its steps can take effect now, between the others'.
+                    round.places.noted = false;
+                    round.instant.notBefore(context.ticket());
+                }
+                decide(due);
+            }
+            reconsider();
         }
     }
 
@@ -253,7 +286,14 @@ public final class Coordinator {
         return ready || round.prefix == 0;
     }
 
-    private void decide(Round round) {
+    /** Several rounds must not depend on each other. Their steps happen in the order in which they were planned. */
+    private void decide(List<Round> rounds) {
+        rounds.forEach(this::retire);
+        commitSteps(rounds);
+        rounds.forEach(this::announce);
+    }
+
+    private void retire(Round round) {
         round.decided = true;
         round.predecessors.clear();
         round.yetToVote.forEach(piece -> stopWaitingFor(round, piece));
@@ -263,15 +303,18 @@ public final class Coordinator {
         bytesInFlight -= round.bytes;
         releaseRoom(round);
         looks.letOthersGo(round);
-        int committedHolds = commitSteps(round);
+        precedence.end(round);
+    }
+
+    private void announce(Round round) {
         decisions.announce(
                 round.id,
                 round.prefix,
                 round.shares.keySet().stream().map(piece -> piece.route).toList());
         if (round.prefix > 0) {
-            earlyVotes.saveCopies(round, round.holds.subList(0, committedHolds));
+            earlyVotes.saveCopies(round, round.holds.subList(0, round.committedHolds));
         }
-        round.holds.subList(0, committedHolds).clear();
+        round.holds.subList(0, round.committedHolds).clear();
         if (round.isCutShort()) {
             context.count(round.prefix == 0 ? Counter.ABORTED_ROUNDS : Counter.SHORT_PREFIXES);
             looks.fellShort();
@@ -279,22 +322,22 @@ public final class Coordinator {
         }
     }
 
-    /** Commits the prefix, cutting it where a reserved take has gone meanwhile. Returns how many holds that used. */
-    private int commitSteps(Round round) {
-        long instantTicket = round.places.noted ? round.instant.latestTicket() : context.ticket();
-        int first = 0;
-        for (int place = 0; place < Math.min(round.prefix, round.steps); place++) {
-            int past = first;
-            while (past < round.holds.size() && round.holds.get(past).step() == place) {
-                past++;
+    /** Commits each prefix, cutting it where a reserved take has gone meanwhile. */
+    private void commitSteps(List<Round> rounds) {
+        long nowTicket = context.ticket();
+        Queue<Round> queue = new PriorityQueue<>(rounds.size(), BY_NEXT_STEP);
+        rounds.stream().filter(round -> !round.nextStep().isEmpty()).forEach(queue::add);
+        for (Round round = queue.poll(); round != null; round = queue.poll()) {
+            List<Hold> step = round.nextStep();
+            if (commitStep(round, step, round.places.noted ? round.instant.latestTicket() : nowTicket)) {
+                round.committedHolds += step.size();
+            } else {
+                round.prefix = step.getFirst().step();
             }
-            if (!commitStep(round, round.holds.subList(first, past), instantTicket)) {
-                round.prefix = place;
-                break;
+            if (!round.nextStep().isEmpty()) {
+                queue.add(round);
             }
-            first = past;
         }
-        return first;
     }
 
     private boolean commitStep(Round round, List<Hold> holds, long instantTicket) {
@@ -373,6 +416,7 @@ public final class Coordinator {
         for (Round round : opened) {
             relay.forward(round.close());
             looks.closed(round);
+            precedence.closed(round, opened.getFirst());
             if (round.shares.isEmpty()) {
                 reconsider();
             }
@@ -391,6 +435,9 @@ public final class Coordinator {
     }
 
     private void watch() {
+        if (precedence.endLate()) {
+            reconsider();
+        }
         for (Round round : undecided.values()) {
             long ageNanos = context.nowNanos - round.askedNanos;
             if (ageNanos > ROOM_WAIT_NANOS && !round.expectedRoom.isEmpty()) {

@@ -34,7 +34,7 @@ public final class Round {
     private static final int MOST_BYTES = 64 << 10;
 
     /** A round's effects on this shard's own ends all join one record. */
-    private static final int MOST_OWN_BYTES = 4 << 20;
+    static final int MOST_OWN_BYTES = 4 << 20;
 
     final RoundId id;
 
@@ -68,6 +68,15 @@ public final class Round {
     /** The fragments that voted before saving their shares, with the terms in which they did. */
     final Map<Piece, Long> earlyParticipants = new LinkedHashMap<>(0);
 
+    /** The coordinator's own sinks at which it has reserved room. */
+    final Set<LiveEnd> sinks = new LinkedHashSet<>(2);
+
+    /** See {@link Precedence}. Rounds that close together have the same, unless one follows another. */
+    long wave = Long.MAX_VALUE;
+
+    /** While it is being decided: how many of its holds belong to steps that have happened. */
+    int committedHolds;
+
     public int steps;
     long bytes;
 
@@ -77,6 +86,7 @@ public final class Round {
     boolean open = true;
     boolean decided;
     boolean reservesRoom;
+    boolean mayRelyOnAbsence;
 
     /** How many places it needs at each sink that had none free when a step was planned. */
     final Map<LiveEnd, Integer> expectedRoom = new HashMap<>(0);
@@ -115,6 +125,17 @@ public final class Round {
     /** Of the values for other shards' ends and for this one's. */
     long heldBytes() {
         return bytes + ownBytes;
+    }
+
+    /** The holds of the next step to commit. Empty if the prefix has no more. */
+    List<Hold> nextStep() {
+        int past = committedHolds;
+        while (past < holds.size()
+                && holds.get(past).step() < prefix
+                && holds.get(past).step() == holds.get(committedHolds).step()) {
+            past++;
+        }
+        return holds.subList(committedHolds, past);
     }
 
     boolean isCutShort() {
@@ -168,6 +189,7 @@ public final class Round {
         }
         if (hold.role() == Hold.Role.ROOM) {
             reservesRoom = true;
+            sinks.add(end);
             if (end.isOverbooked()) {
                 expectedRoom.put(end, 0);
             }

@@ -38,6 +38,10 @@ public final class VoteTiming {
         usualNanos += (tookNanos - usualNanos) / 8;
     }
 
+    public long usualNanos() {
+        return usualNanos;
+    }
+
     public boolean isLate(long ageNanos) {
         return ageNanos > lateNanos();
     }

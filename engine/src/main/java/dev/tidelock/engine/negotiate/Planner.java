@@ -56,7 +56,7 @@ final class Planner {
             for (int index = 0; index < step.uses() + step.reasons() + step.partners(); index++) {
                 LiveEnd end = end(view, index);
                 crossesCut |= !end.piece.isOwn();
-                followsRound |= end.isHeld() || end.isOverbooked();
+                followsRound |= end.isHeld() || end.isOverbooked() || coordinator.owesFirstPlaceAt(end);
                 if (index < step.uses()) {
                     servesPort |= end.kind().port() && end.first() != null;
                     advancesItem |= end.kind() == End.Kind.POP && !end.onRing;

@@ -59,10 +59,10 @@ public final class LivePart {
         this.searchesAside = new Turnstile(SEARCHES_ASIDE, context.searchesAside);
         this.rounds = budget.rounds.new Share();
         this.store = store;
+        this.tracers = new Tracers(store.location().origin(), store.steps());
         this.whereabouts = new Whereabouts(store);
         Effect.Locate own = store.location();
         this.self = new Chain(own.origin(), ((long) own.moves() << Integer.SIZE) + context.term());
-        this.tracers = new Tracers(own.origin(), store.steps());
         store.sharing().count(store.ends());
         this.account = budget.new Account(store.sharing());
         this.changedInRecord = new long[store.ends().size()];

@@ -2,7 +2,9 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests are served in the order of their arrival, whatever lies between them. */
 class OrderTest {
+    private static final String THREE_WRITERS =
+            "(here, near, far, out) { sync(here, out) sync(near, out) sync(far, out) }";
+    private static final String THREE_PLACES = "here=0 out=0 near=1 far=2";
+
     @ParameterizedTest
     @ValueSource(strings = {"", "a=0 b=1 hub=2 out=2 alarms=2 go=2"})
     void aPutThatCannotFlowLendsItsAgeToNobody(String placement) {
@@ -86,6 +92,100 @@ class OrderTest {
         cluster.run(1000);
 
         assertThat(takeAll(cluster, 6)).containsExactly(1, 2, 3, 4, 5, 6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"out, 0", "out, 3", "queue, 0"})
+    void takesThatComeAtOnceGetTheOldestFirst(String sink, int gapMillis) {
+        Lockstep cluster = new Lockstep(
+                sink.equals("out")
+                        ? THREE_WRITERS
+                        : "(here, near, far, out) { sync(here, m) sync(near, m) sync(far, m) fifo<9>(m, out) }",
+                sink.equals("out") ? THREE_PLACES : THREE_PLACES + " m=0");
+        cluster.spread(0, 2, 20);
+        int stock = sink.equals("out") ? 0 : 9;
+        IntStream.range(0, stock)
+                .forEach(number -> cluster.open("here", "early " + number).put(item(0)));
+        putInTurn(cluster, "far", "near", "here", "far", "here", "near", "far");
+
+        Service reader = cluster.open("out");
+        for (int take = 0; take < stock + 7; take++) {
+            reader.take();
+            cluster.run(gapMillis);
+        }
+        cluster.run(200);
+
+        assertThat(reader.taken.subList(stock, reader.taken.size()))
+                .isEqualTo(IntStream.rangeClosed(1, 7).mapToObj(Service::item).toList());
+    }
+
+    @Test
+    void soDoTheyAfterALossyHasLost() {
+        assertThat(servedBesideALossy("other")).containsExactly(item(1), item(2), item(3), item(4));
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void soDoTheyIfALossyLosesInSomeOfTheirSteps() {
+        List<Value> taken = servedBesideALossy("near");
+
+        assertThatThrownBy(() -> assertThat(taken).containsExactly(item(1), item(2), item(3), item(4)))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static List<Value> servedBesideALossy(String tapped) {
+        Lockstep cluster = new Lockstep(
+                "(other, near, far, out, tap) { sync(other, out) sync(near, out) sync(far, out) lossy(%s, tap) }"
+                        .formatted(tapped),
+                "out=0 tap=0 other=1 near=1 far=2");
+        cluster.spread(0, 2, 20);
+        Service reader = cluster.open("out");
+        cluster.open(tapped).put(item(0));
+        reader.take();
+        cluster.run(100);
+        reader.taken.clear();
+
+        putInTurn(cluster, "far", "near", "far", "near");
+        IntStream.range(0, 4).forEach(_ -> reader.take());
+        cluster.run(200);
+        return reader.taken;
+    }
+
+    @Test
+    void anOlderWriterWhoseVoteIsLateIsPassedOver() {
+        Lockstep cluster = new Lockstep(THREE_WRITERS, THREE_PLACES);
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.open("far").put(item(0));
+        putInTurn(cluster, "far", "near", "here");
+        cluster.host(2).stalled = true;
+
+        IntStream.range(0, 3).forEach(_ -> reader.take());
+        cluster.run(80);
+        assertThat(reader.taken).containsExactly(item(0), item(2), item(3));
+
+        cluster.host(2).stalled = false;
+        cluster.run(50);
+        assertThat(reader.taken).endsWith(item(1));
+    }
+
+    @Test
+    void aFarWriterThatNeverWaitsSlowsNoOther() {
+        Lockstep cluster = new Lockstep(THREE_WRITERS, THREE_PLACES);
+        cluster.spread(0, 2, 80);
+        Service reader = cluster.open("out");
+        Service far = cluster.open("far");
+        Service near = cluster.open("near");
+        Runnable traffic = () -> {
+            reader.keepOpen(100);
+            far.keepOpen(4);
+            near.keepOpen(1);
+        };
+        cluster.run(500, traffic);
+        long startMillis = cluster.millis();
+        cluster.run(1000, traffic);
+
+        assertThat(near.longestGapMillis(startMillis)).isLessThan(15);
     }
 
     private static void putInTurn(Lockstep cluster, String... ports) {
