@@ -24,9 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +32,8 @@ import java.util.stream.Stream;
 /** Finds all that holds items in one planned connector, and the {@link Profile} of each. */
 final class Holders {
     private static final long ANY_PORT = Hashes.of("port");
-    private static final PortSet DRAIN = PortSet.of("/drain", true);
 
-    private record Found(Holder holder, String sort, int vertex, long tokens) {}
+    private record Found(Holder holder, String sort, int vertex, long tokens, CellRules rules) {}
 
     final List<Profile> profiles = new ArrayList<>();
     final List<Holder> deadLetters = new ArrayList<>();
@@ -51,8 +48,7 @@ final class Holders {
     private final Map<Primitive, Long> labels = new HashMap<>();
     private final Map<Integer, PortSet> namedPorts = new HashMap<>();
 
-    /** The region of each channel that judges or rewrites items. */
-    private final Map<Integer, Integer> expressions = new HashMap<>();
+    private final Treatments treatments;
 
     /** By the digest of each port's name, the ports whose items can reach it. */
     private final Map<Long, PortSet> writers = new HashMap<>();
@@ -69,6 +65,7 @@ final class Holders {
 
     Holders(Connector connector, Plan plan, Set<String> commonPorts) {
         wiring = new Wiring(connector);
+        treatments = new Treatments(wiring, graph, ports, namedPorts);
         connector.nodes().forEach(_ -> graph.add(FlowGraph.PLAIN));
         connector.ports().forEach(port -> addPort(port, commonPorts.contains(port.name())));
         addBuffers(plan);
@@ -205,7 +202,11 @@ final class Holders {
                     .mapToLong(token -> Hashes.of(token.toString()))
                     .sum();
             found.add(new Found(
-                    new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers, false), "", vertex, tokens));
+                    new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers, false),
+                    "",
+                    vertex,
+                    tokens,
+                    CellRules.PLAIN));
         }
     }
 
@@ -226,7 +227,7 @@ final class Holders {
         if (primitive instanceof Primitive.Filter
                 || primitive instanceof Primitive.Transformer
                 || primitive instanceof Primitive.Rules) {
-            expressions.put(vertex, wiring.region(channel));
+            treatments.addExpression(vertex, channel);
         }
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
@@ -243,7 +244,7 @@ final class Holders {
                 Holder holder = new Holder(End.Kind.CELL, slot.name(), List.of(slot), !emptied.contains(index));
                 long token =
                         cell.initial() == null ? 0 : Hashes.of(cell.initial().toString());
-                found.add(new Found(holder, cell.name(), vertex, token));
+                found.add(new Found(holder, cell.name(), vertex, token, CellRules.of(rules, index)));
             }
         }
     }
@@ -253,8 +254,7 @@ final class Holders {
     }
 
     static boolean readsCell(Term term) {
-        return term instanceof Term.Memory
-                || (term instanceof Term.Cel cel && cel.arguments().stream().anyMatch(Holders::readsCell));
+        return CellRules.has(term, Term.Memory.class::isInstance);
     }
 
     private Circuits profile() {
@@ -271,7 +271,8 @@ final class Holders {
         Circuits tokens = new Circuits(graph, vertex -> puts[vertex].isEmpty(), prefilled, in, out);
         Surroundings surroundings = new Surroundings(
                 graph, List.copyOf(ports.keySet()), vertex -> graph.label(vertex) + tokens.position(vertex));
-        IntFunction<Profile.Treatment> treatments = treatments(ways, gates);
+        found.forEach(each -> treatments.addHolder(each.vertex()));
+        Treatments.Routes routes = treatments.trace(ways, gates);
         found.forEach(each -> totals.addHolder(each.vertex(), each.holder()));
         BitSet total = totals.in(
                 graph,
@@ -292,7 +293,8 @@ final class Holders {
                     ways.past(vertex, Direction.DOWN, out),
                     ways.past(vertex, Direction.DOWN, shapes),
                     surroundings.of(vertex),
-                    treatments.apply(vertex),
+                    // A total is no item, and so what makes it may be edited.
+                    routes.of(vertex, holder.register() && total.get(vertex) ? CellRules.PLAIN : each.rules()),
                     total.get(vertex),
                     tokens.places(vertex),
                     Wiring.isMain(holder.name()) ? holder.name() : "",
@@ -302,67 +304,13 @@ final class Holders {
         return tokens;
     }
 
-    /** An expression on the way to a drain can decide whether an item enters any buffer that its region writes. */
-    private IntFunction<Profile.Treatment> treatments(Ways ways, PortSet[] gates) {
-        long[] guards = new long[wiring.regionCount];
-        expressions.forEach((vertex, region) -> guards[region] += gates[vertex].isEmpty() ? 0 : graph.label(vertex));
-        IntToLongFunction own = vertex -> expressions.containsKey(vertex) ? graph.label(vertex) : FlowGraph.PLAIN;
-        long[] entering = new long[graph.size()];
-        found.stream()
-                .filter(each -> each.holder().kind() == End.Kind.POP)
-                .forEach(each -> entering[each.vertex()] = guards[
-                        wiring.region(graph.edges(each.vertex(), Direction.UP)
-                                .getFirst()
-                                .to())]);
-        PortSet[] before = ways.routes(
-                Direction.UP,
-                vertex -> namedPorts.getOrDefault(vertex, PortSet.NONE),
-                vertex -> own.applyAsLong(vertex) + entering[vertex]);
-        PortSet[] after = ways.routes(
-                Direction.DOWN, vertex -> namedPorts.getOrDefault(vertex, isDrain(vertex) ? DRAIN : PortSet.NONE), own);
-        PortSet[] common = ways.routes(
-                Direction.DOWN, vertex -> ports.getOrDefault(vertex, isDrain(vertex) ? DRAIN : PortSet.NONE), own);
-        // A cell's own rules may be edited: it is the channels around them that count.
-        return vertex -> expressions.containsKey(vertex)
-                ? new Profile.Treatment(
-                        guarded(past(vertex, Direction.UP, before), vertex, guards, gates),
-                        past(vertex, Direction.DOWN, after),
-                        past(vertex, Direction.DOWN, common).digest)
-                : new Profile.Treatment(before[vertex], after[vertex], common[vertex].digest);
-    }
-
-    /** A cell's region lies on both its sides, so only the guards that its content cannot reach decide what enters it. */
-    private PortSet guarded(PortSet waysIn, int cell, long[] guards, PortSet[] gates) {
-        int region = Objects.requireNonNull(expressions.get(cell));
-        if (guards[region] == 0) {
-            return waysIn;
-        }
-        long behind = graph.reach(List.of(cell), Direction.DOWN).stream()
-                .filter(vertex -> expressions.getOrDefault(vertex, -1) == region && !gates[vertex].isEmpty())
-                .mapToLong(graph::label)
-                .sum();
-        return guards[region] == behind ? waysIn : waysIn.through(guards[region] - behind);
-    }
-
-    private PortSet past(int vertex, Direction direction, PortSet[] routes) {
-        return PortSet.union(graph.edges(vertex, direction).stream()
-                .map(edge -> routes[edge.to()].through(edge.role()))
-                .toList());
-    }
-
     /** For a channel with no output, the ports on the ways through its inputs. */
     private PortSet drained(int vertex, PortSet[] puts, PortSet[] takes) {
-        if (!isDrain(vertex)) {
+        if (!treatments.isDrain(vertex)) {
             return PortSet.NONE;
         }
         return PortSet.union(graph.edges(vertex, Direction.UP).stream()
                 .flatMap(edge -> Stream.of(puts[edge.to()], takes[edge.to()]))
                 .toList());
-    }
-
-    private boolean isDrain(int vertex) {
-        return vertex >= wiring.nodeCount()
-                && !ports.containsKey(vertex)
-                && graph.edges(vertex, Direction.DOWN).isEmpty();
     }
 }

@@ -1,9 +1,11 @@
 package dev.tidelock.compiler;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -48,6 +50,15 @@ final class PortSet {
         return new PortSet(
                 common.length > MOST_DIGESTS ? new long[] {Arrays.stream(common).reduce(0, Hashes::of)} : common,
                 sets.stream().anyMatch(set -> set.hasStranger));
+    }
+
+    /** Whether two of the sets have a port in common. */
+    static boolean overlap(List<PortSet> sets) {
+        Set<Long> seen = new HashSet<>();
+        return sets.size() > 1
+                && !sets.stream()
+                        .flatMapToLong(set -> Arrays.stream(set.common))
+                        .allMatch(seen::add);
     }
 
     /** For a set of routes to or from ports: the same routes, each with one more channel on it. */

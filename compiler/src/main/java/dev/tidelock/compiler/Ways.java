@@ -48,10 +48,10 @@ final class Ways {
     }
 
     /**
-     * The routes from each vertex to the {@code ends} beyond it, known by the labels on them, its own included. In a loop
-     * they are the shortest, and have all the loop's labels besides.
+     * The routes from each vertex to the {@code ends} beyond it, known by the labels on them, its own included, and
+     * by the checks beside them. In a loop they are the shortest, and have all the loop's labels besides.
      */
-    PortSet[] routes(Direction direction, IntFunction<PortSet> ends, IntToLongFunction labels) {
+    PortSet[] routes(Direction direction, IntFunction<PortSet> ends, IntToLongFunction labels, SideChecks checks) {
         PortSet[] routes = new PortSet[graph.size()];
         Arrays.fill(routes, PortSet.NONE);
         for (int[] members : farthestFirst(direction)) {
@@ -60,7 +60,8 @@ final class Ways {
                 List<PortSet> found = new ArrayList<>(List.of(ends.apply(vertex)));
                 graph.edges(vertex, direction).stream()
                         .filter(edge -> leaves(vertex, edge))
-                        .forEach(edge -> found.add(routes[edge.to()].through(edge.role())));
+                        .forEach(edge -> found.add(across(vertex, edge.to(), direction, routes, checks)
+                                .through(edge.role())));
                 found.removeIf(PortSet::isEmpty);
                 routes[vertex] = PortSet.union(found).through(labels.applyAsLong(vertex));
                 if (!found.isEmpty()) {
@@ -68,14 +69,25 @@ final class Ways {
                 }
             }
             if (members.length > 1) {
-                goRound(members, doors, direction, routes, labels);
+                goRound(members, doors, direction, routes, labels, checks);
             }
         }
         return routes;
     }
 
+    /** The routes of a vertex's neighbour in that direction, extended to the vertex. */
+    static PortSet across(int vertex, int neighbour, Direction direction, PortSet[] routes, SideChecks checks) {
+        return routes[neighbour].through(
+                direction == Direction.UP ? checks.beside(neighbour, vertex) : checks.beside(vertex, neighbour));
+    }
+
     private void goRound(
-            int[] loop, List<Integer> doors, Direction direction, PortSet[] routes, IntToLongFunction labels) {
+            int[] loop,
+            List<Integer> doors,
+            Direction direction,
+            PortSet[] routes,
+            IntToLongFunction labels,
+            SideChecks checks) {
         graph.spread(
                 doors,
                 direction.opposite(),
@@ -83,7 +95,7 @@ final class Ways {
                 (vertex, nearer) -> {
                     if (!nearer.isEmpty()) {
                         routes[vertex] = PortSet.union(nearer.stream()
-                                        .map(other -> routes[other])
+                                        .map(other -> across(vertex, other, direction, routes, checks))
                                         .toList())
                                 .through(labels.applyAsLong(vertex));
                     }

@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InheritanceTest {
     private static final String FEED = """
@@ -100,6 +102,54 @@ class InheritanceTest {
                 "main(in, out) { sync(in, x) variable(x, y) sync(y, out) filter<\"value > 0\">(@, g) syncdrain(@, g) }";
 
         assertRefused(Bequest.of(guarded.replace("@", "y"), guarded.replace("@", "x"), "x->y:$m"), "both change");
+    }
+
+    /** A check moves from y to x, and one at z, if there is such a node, goes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            filter<"value > 0">(@, @g) syncdrain(@, @g) | in, in2, out  | sync(in, x) sync(in2, z) sync(z, x)
+            filter<"value > 0">(@, @g) syncdrain(@, @g) | in, in2, out, o | sync(in, x) sync(in2, z) asyncdrain(x, z) sync(z, o)
+            filter<"value <= 0">(@, @g) sync(@, @g) sync(@g, o) | in, out, o | sync(in, x)
+            transformer<"value.tonnes">(@, @g) | in, out | sync(in, x)
+            """)
+    void norDoesAnyOtherCheckFromBesideTheRoute(String check, String ports, String wayIn) {
+        String row = "main(" + ports + ") { " + wayIn + " fifo<9>(x, y) sync(y, out) %s }";
+        String before = check.replace("@", "y") + (wayIn.contains("z") ? " " + check.replace("@", "z") : "");
+
+        assertRefused(Bequest.of(row.formatted(before), row.formatted(check.replace("@", "x")), "x->y"), "both change");
+    }
+
+    @Test
+    void norOneThatLeavesABranchOfARouter() {
+        String row = "main(in, out, o) { sync(in, w) xrouter(w, x, z) fifo<9>(x, y) sync(y, out) sync(z, o) %s }";
+        String guard = "filter<\"value > 0\">(@, @g) syncdrain(@, @g) ";
+        String before = row.formatted(guard.replace("@", "y") + guard.replace("@", "z"));
+
+        assertRefused(Bequest.of(before, row.formatted(guard.replace("@", "w")), "x->y"), "both change");
+    }
+
+    @Test
+    void norOneAcrossACellInALoop() {
+        String row = "main(in, again, out) { sync(in, x) variable(x, y) sync(y, out) fifo<5>(y, v) syncdrain(v, again)"
+                + " sync(v, x) filter<\"value > 0\">(@, g) syncdrain(@, g) }";
+
+        assertRefused(Bequest.of(row.replace("@", "y"), row.replace("@", "x"), "x->y:$m"), "both change");
+    }
+
+    @Test
+    void aCellsOwnRulesMayBeEditedOnOneSideOnly() {
+        String cell = """
+                hold(a?, b!) { #RBA
+                  {a} $m = null, $m' = %s
+                  {b} $m != null, b = %s, $m' = null
+                }
+                main(in, out) { sync(in, x) hold(x, y) sync(y, out) }""";
+        String before = cell.formatted("a * 10", "$m");
+
+        assertRefused(Bequest.of(before, cell.formatted("a", "$m * 10"), "x->y:$m"), "both change");
+        for (String after : List.of(cell.formatted("a", "$m"), cell.formatted("a * 10", "$m + 1"))) {
+            assertThat(Bequest.of(before, after, "x->y:$m").places()).hasSize(1);
+        }
     }
 
     @Test
