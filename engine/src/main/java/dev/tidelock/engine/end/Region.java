@@ -57,6 +57,9 @@ public abstract class Region {
     /** Whether steps with other shards' ends are planned here. */
     public abstract boolean coordinatesOthers();
 
+    /** The lane's first request is about to be refused for its timeout. Returns whether a step has served it instead. */
+    public abstract boolean lastCall(Lane lane);
+
     /** Whether a search for a step goes on outside the turns. */
     protected abstract boolean isSearching();
 
@@ -93,6 +96,16 @@ public abstract class Region {
     /** See {@link LivePart#noteStep}. */
     public void stepPlanned(boolean servesPort, boolean advancesItem) {
         part.noteStep(run, servesPort, advancesItem);
+    }
+
+    /** Makes a step happen that needs only free ends of this fragment. */
+    public void fire(List<Hold> holds) {
+        for (Hold hold : holds) {
+            if (hold.role() == Hold.Role.USE) {
+                ((OwnEnd) hold.end()).fire(hold);
+            }
+        }
+        stepHappened(holds);
     }
 
     public void stepHappened(List<Hold> holds) {

@@ -28,6 +28,7 @@ public final class Negotiation {
     final Gathering gathering;
     private final Planner planner;
     private @Nullable View view;
+    private @Nullable LastCall lastCall;
 
     public Negotiation(Region region, CommitProtocol commit, SavingPorts savingPorts) {
         this.region = region;
@@ -54,6 +55,7 @@ public final class Negotiation {
         if (view != null) {
             view.discard();
             view = null;
+            lastCall = null;
         }
         region.schedule();
     }
@@ -71,6 +73,20 @@ public final class Negotiation {
         if (region.part.isRunning() && !claims.isYielding() && planner.plan(view())) {
             region.schedule();
         }
+    }
+
+    /** See {@link LastCall}. A request that nothing has kept from the planner has had its chance. */
+    public boolean lastCall(Lane lane) {
+        if (view == null || !lane.isFree() || !region.part.isRunning() || view.finder.isSlow() || region.context.journal.isFull()) {
+            return false;
+        }
+        if (view.ready(lane.end.viewIndex) && !claims.isYielding() && commit.coordinator.hasRoom()) {
+            return false;
+        }
+        if (lastCall == null) {
+            lastCall = new LastCall(region, view);
+        }
+        return lastCall.serve(lane);
     }
 
     public boolean isSearching() {

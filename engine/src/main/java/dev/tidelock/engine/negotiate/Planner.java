@@ -103,12 +103,7 @@ final class Planner {
         for (int use = 0; use < step.uses(); use++) {
             holds.add(hold(view, use, 0, stepId, false));
         }
-        for (Hold hold : holds) {
-            if (hold.role() == Hold.Role.USE) {
-                ((OwnEnd) hold.end()).fire(hold);
-            }
-        }
-        region.stepHappened(holds);
+        region.fire(holds);
         holds.clear();
     }
 

@@ -167,6 +167,9 @@ final class Timeouts {
                 retry.schedule();
                 return;
             }
+            if (first.expiry != Request.Expiry.CANCELLED && lane.port.region.lastCall(lane)) {
+                continue;
+            }
             if (first.isShared() && !context.cancellations.take(sweepAgain)) {
                 return;
             }

@@ -65,6 +65,11 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
+    public boolean lastCall(Lane lane) {
+        return negotiation.lastCall(lane);
+    }
+
+    @Override
     protected boolean isSearching() {
         return negotiation.isSearching();
     }

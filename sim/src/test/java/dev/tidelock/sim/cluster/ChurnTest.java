@@ -100,6 +100,48 @@ class ChurnTest {
         assertThat(reader.taken).containsExactly(item(1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0, 40", "0, 20, 40", "0, 100, 150", "1, 0, 40", "1, 20, 150"})
+    void aBriefTakeGetsTheNearWritersItemThoughAFarOneIsOlder(int farShard, int timeoutMillis, int roundTripMillis) {
+        String placement = farShard == 0 ? "far=0 near=1 poll=1" : "far=1 near=0 poll=0";
+        checkBriefPolls("(near, far, poll) { sync(near, poll) sync(far, poll) }", placement, timeoutMillis, roundTripMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 40", "0, 20, 40", "0, 100, 150", "1, 0, 40", "1, 20, 150"})
+    void aBriefPutReachesAReaderThoughTheOlderOneIsFar(int farShard, int timeoutMillis, int roundTripMillis) {
+        checkBriefPolls(
+                "(poll, near, other, far) { xrouter(poll, near, o) sync(o, far) sync(other, far) }",
+                "far=%d other=%1$d near=%d poll=%2$d o=%2$d".formatted(farShard, 1 - farShard),
+                timeoutMillis,
+                roundTripMillis);
+    }
+
+    /** Then the far request must still be first for one that can wait. */
+    private static void checkBriefPolls(String shape, String placement, int timeoutMillis, int roundTripMillis) {
+        Lockstep cluster = new Lockstep(shape, placement);
+        Service far = cluster.open("far");
+        Service near = cluster.open("near");
+        Service poller = cluster.open("poll");
+        cluster.spread(roundTripMillis);
+        far.keepOpen(1);
+        cluster.run(500);
+
+        for (int poll = 0; poll < 10; poll++) {
+            near.keepOpen(1);
+            cluster.run(500);
+            poller.poll(timeoutMillis);
+        }
+        cluster.run(500, () -> near.keepOpen(1));
+        assertThat(poller.completions()).isEqualTo(10);
+
+        cluster.run(1500, () -> {
+            near.keepOpen(1);
+            poller.keepOpen(1);
+        });
+        assertThat(far.completions()).isEqualTo(1);
+    }
+
     /** 100 writers whose puts expire, with items that differ and are never positive. */
     private static Runnable churn(Lockstep cluster, String port) {
         List<Service> writers = IntStream.range(0, 100)

@@ -1,0 +1,147 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.automaton.Automaton;
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Step;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a request whose timeout has passed a step within its own fragment, though its port is kept for an older request
+ * elsewhere. That one loses nothing, since the request would be refused. The fragment's ends come first in a view, so they have
+ * the same numbers here.
+ */
+final class LastCall implements Ends {
+    /** The automaton finds the oldest item's step first, which may be one that has to wait. */
+    private static final int MOST_OTHER_STEPS = 16;
+
+    private final Region region;
+    private final View view;
+    private final Automaton automaton;
+    private final Allowance allowance;
+    private final BitSet leftOut = new BitSet();
+    private @Nullable Lane expired;
+
+    LastCall(Region region, View view) {
+        this.region = region;
+        this.view = view;
+        this.automaton = Automaton.of(List.of(region.own.fragment), this);
+        this.allowance = new Allowance(region.context);
+    }
+
+    /** Returns whether the lane's first request has been served. */
+    boolean serve(Lane lane) {
+        if (lane.end.isHeld() || !lane.end.admits(region.part.self) || !allowance.renew(view).covers(0)) {
+            return false;
+        }
+        expired = lane;
+        try {
+            Step step = find();
+            if (step != null) {
+                fire(step, lane);
+            }
+            return step != null;
+        } catch (Patience.RanOut _) {
+            return false;
+        } finally {
+            expired = null;
+            leftOut.clear();
+        }
+    }
+
+    private @Nullable Step find() {
+        Step step = new Step();
+        step.limit(region.part.budget.stepBytes());
+        for (int others = 0; others < MOST_OTHER_STEPS; others++) {
+            IntStream.range(0, region.own.ends.size()).forEach(automaton::wake);
+            if (!automaton.next(step, allowance)) {
+                break;
+            }
+            if (IntStream.range(0, step.uses()).map(step::end).anyMatch(this::isCalled)) {
+                return step;
+            }
+            leftOut.set(step.end(0));
+        }
+        return null;
+    }
+
+    private void fire(Step step, Lane lane) {
+        long stepId = region.context.journal.newStepId(false);
+        List<Hold> holds = new ArrayList<>();
+        for (int use = 0; use < step.uses(); use++) {
+            OwnEnd end = (OwnEnd) view.end(step.end(use));
+            Lane used = end == lane.end ? lane : end.choice(step.choice(use));
+            holds.add(end != lane.end && end.kind().sink()
+                    ? end.sink(0, stepId, step.value(use))
+                    : Hold.use(end, used, 0, stepId, step.value(use), step.refusal()));
+            end.busy = true;
+            end.servedTicket = region.context.ticket();
+        }
+        region.stepPlanned(true, false);
+        region.fire(holds);
+        holds.forEach(hold -> hold.end().changed());
+    }
+
+    private boolean isCalled(int end) {
+        return expired != null && expired.end.viewIndex == end;
+    }
+
+    /** Whether a step may use it or rely on it without following a round. */
+    private boolean isAsInView(int index) {
+        LiveEnd end = view.end(index);
+        return !isCalled(index) && !leftOut.get(index) && !end.isHeld() && !end.isOverbooked();
+    }
+
+    @Override
+    public boolean ready(int end) {
+        return isCalled(end) || (isAsInView(end) && view.ready(end));
+    }
+
+    @Override
+    public boolean certain(int end) {
+        return isAsInView(end) && view.certain(end);
+    }
+
+    @Override
+    public boolean drops(int end) {
+        return view.drops(end);
+    }
+
+    @Override
+    public long since(int end) {
+        return isCalled(end) ? 0 : view.since(end);
+    }
+
+    @Override
+    public long since(int end, int choice) {
+        return isCalled(end) ? 0 : view.since(end, choice);
+    }
+
+    @Override
+    public @Nullable Value item(int end, int choice) {
+        if (expired != null && isCalled(end)) {
+            return choice == 0 ? expired.item(expired.cursor) : null;
+        }
+        return view.item(end, choice);
+    }
+
+    @Override
+    public @Nullable Value cell(int end) {
+        return view.cell(end);
+    }
+
+    @Override
+    public int cellRoom(int end) {
+        return view.cellRoom(end);
+    }
+}
