@@ -47,6 +47,9 @@ public final class BufferEnd extends OwnEnd {
     /** Runs while this end is no reason, since that has kept a round from the other. */
     private Timers.@Nullable Timer yielding;
 
+    /** The rounds that rely on this end have kept a share waiting in vain for the other. */
+    private boolean overdue;
+
     /** Only for a large buffer that rounds fill. */
     private @Nullable Turnover turnover;
 
@@ -87,6 +90,19 @@ public final class BufferEnd extends OwnEnd {
     @Override
     public boolean isBlocked() {
         return super.isBlocked() || (twin != null && twin.reasons > 0);
+    }
+
+    @Override
+    public boolean isBlockedBriefly() {
+        return twin != null && twin.reasons > 0 && !twin.overdue && twin.region != region && !super.isBlocked();
+    }
+
+    @Override
+    public void awaitedInVain() {
+        if (twin != null && twin.reasons > 0) {
+            twin.overdue = true;
+            changed();
+        }
     }
 
     /** A step may rely on one end of a buffer and use the other. */
@@ -150,6 +166,7 @@ public final class BufferEnd extends OwnEnd {
     public void release(Hold hold, boolean happened) {
         super.release(hold, happened);
         if (hold.role() == Hold.Role.REASON && reasons == 0) {
+            overdue = false;
             int rounds = reasonRounds;
             region.context.timers.after(BREAK_NANOS, () -> {
                 if (reasonRounds == rounds) {

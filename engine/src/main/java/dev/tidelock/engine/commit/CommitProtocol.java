@@ -37,6 +37,11 @@ public final class CommitProtocol {
         coordinator.recover(commit);
     }
 
+    /** Prepares the shares that have waited for an end. */
+    public void admitShares() {
+        participant.lobby.admit();
+    }
+
     /** A way to a coordinator may have opened. */
     public void noteNewWay() {
         participant.noteNewWay();

@@ -34,7 +34,7 @@ final class Needs {
         this.values = new Value[items.size()];
     }
 
-    /** The hold that meets the need, or null if none can. A need never waits, so rounds cannot deadlock. */
+    /** The hold that meets the need, or null if none can. Outside the {@link Lobby}, a need never waits. */
     @Nullable
     Hold meet(Messages.Need need) {
         OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());

@@ -70,6 +70,7 @@ final class Participant {
     }
 
     final Pledges pledges;
+    final Lobby lobby;
 
     private final Region region;
     private final Context context;
@@ -88,19 +89,30 @@ final class Participant {
         this.region = region;
         this.context = region.context;
         this.pledges = new Pledges(region);
+        this.lobby = new Lobby(region);
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
         this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
     }
 
     /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
     void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items, boolean votesLast) {
+        List<Messages.Need> needs = Wire.needs(wanted);
+        lobby.enter(round, needs, () -> prepare(round, wanted, needs, items, votesLast));
+    }
+
+    private void prepare(
+            RoundId round,
+            Messages.Share wanted,
+            List<Messages.Need> needs,
+            List<Messages.Item> items,
+            boolean votesLast) {
         if (!region.part.store.isAboveMark(round)) {
             return;
         }
         Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
         int prefix = recoveries.containsKey(round.shard())
                 ? 0
-                : holdLongestPrefix(share, new Needs(region, round, items), Wire.needs(wanted));
+                : holdLongestPrefix(share, new Needs(region, round, items), needs);
         if (share.holds.isEmpty()) {
             vote(share, prefix, 0, votesLast);
             return;
@@ -198,6 +210,7 @@ final class Participant {
     void decided(RoundId round, int prefix, List<Integer> routeBack) {
         Prepared share = inDoubt.get(round);
         if (share == null) {
+            lobby.abort(round);
             // The coordinator forgets its copy of a share once that is acknowledged.
             if (prefix == 0 || !recoveries.containsKey(round.shard())) {
                 acknowledge(round, prefix, routeBack);

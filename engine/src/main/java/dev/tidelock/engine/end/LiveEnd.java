@@ -94,6 +94,11 @@ public abstract class LiveEnd {
     /** Whether no step may use the end, for a cause other than its lanes and its owner. */
     public abstract boolean isBlocked();
 
+    /** Whether it is blocked only until some rounds of another region end, which a share may wait for. */
+    public boolean isBlockedBriefly() {
+        return false;
+    }
+
     /** Whether the end's state may serve as a reason for whichever chain is admitted. */
     public abstract boolean isCertain();
 

@@ -59,6 +59,9 @@ public abstract class OwnEnd extends LiveEnd {
     /** A round has needed the end, and could not have it. */
     public void needRefused() {}
 
+    /** It has been {@linkplain #isBlockedBriefly blocked} for longer than a share waits. */
+    public void awaitedInVain() {}
+
     /** Whether the end holds as many bytes as it may. */
     public boolean isOverLimit() {
         return false;

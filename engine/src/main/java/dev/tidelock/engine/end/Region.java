@@ -60,6 +60,9 @@ public abstract class Region {
     /** The lane's first request is about to be refused for its timeout. Returns whether a step has served it instead. */
     public abstract boolean lastCall(Lane lane);
 
+    /** Whether the port lacks only an end here that is {@linkplain LiveEnd#isBlockedBriefly about to be free}, and is then kept so. */
+    public abstract boolean awaitsBuffer(LiveEnd port);
+
     /** Whether a search for a step goes on outside the turns. */
     protected abstract boolean isSearching();
 

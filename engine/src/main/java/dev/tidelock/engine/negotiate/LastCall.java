@@ -41,7 +41,9 @@ final class LastCall implements Ends {
 
     /** Returns whether the lane's first request has been served. */
     boolean serve(Lane lane) {
-        if (lane.end.isHeld() || !lane.end.admits(region.part.self) || !allowance.renew(view).covers(0)) {
+        if (lane.end.isHeld()
+                || !lane.end.admits(region.part.self)
+                || !allowance.renew(view).covers(0)) {
             return false;
         }
         expired = lane;
@@ -81,9 +83,10 @@ final class LastCall implements Ends {
         for (int use = 0; use < step.uses(); use++) {
             OwnEnd end = (OwnEnd) view.end(step.end(use));
             Lane used = end == lane.end ? lane : end.choice(step.choice(use));
-            holds.add(end != lane.end && end.kind().sink()
-                    ? end.sink(0, stepId, step.value(use))
-                    : Hold.use(end, used, 0, stepId, step.value(use), step.refusal()));
+            holds.add(
+                    end != lane.end && end.kind().sink()
+                            ? end.sink(0, stepId, step.value(use))
+                            : Hold.use(end, used, 0, stepId, step.value(use), step.refusal()));
             end.busy = true;
             end.servedTicket = region.context.ticket();
         }

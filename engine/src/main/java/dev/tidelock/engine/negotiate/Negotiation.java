@@ -1,8 +1,10 @@
 package dev.tidelock.engine.negotiate;
 
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.commit.CommitProtocol;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.port.SavingPorts;
@@ -77,7 +79,11 @@ public final class Negotiation {
 
     /** See {@link LastCall}. A request that nothing has kept from the planner has had its chance. */
     public boolean lastCall(Lane lane) {
-        if (view == null || !lane.isFree() || !region.part.isRunning() || view.finder.isSlow() || region.context.journal.isFull()) {
+        if (view == null
+                || !lane.isFree()
+                || !region.part.isRunning()
+                || view.finder.isSlow()
+                || region.context.journal.isFull()) {
             return false;
         }
         if (view.ready(lane.end.viewIndex) && !claims.isYielding() && commit.coordinator.hasRoom()) {
@@ -87,6 +93,26 @@ public final class Negotiation {
             lastCall = new LastCall(region, view);
         }
         return lastCall.serve(lane);
+    }
+
+    public boolean awaitsBuffer(LiveEnd port) {
+        if (view == null) {
+            return false;
+        }
+        Patience patience = new Allowance(region.context).renew(view);
+        try {
+            for (LiveEnd end : region.own.ends) {
+                if (end.isBlockedBriefly()
+                        && end.free > 0
+                        && view.automaton.lacksOnly(port.viewIndex, end.viewIndex, patience)) {
+                    ((OwnEnd) end).needRefused();
+                    return true;
+                }
+            }
+            return false;
+        } catch (Patience.RanOut _) {
+            return false;
+        }
     }
 
     public boolean isSearching() {

@@ -179,7 +179,7 @@ final class Offers {
         Messages.EndOffer.Builder offer = Messages.EndOffer.newBuilder()
                 .setShard(end.piece.shard())
                 .setEnd(end.index)
-                .setBlocked(end.isBlocked())
+                .setBlocked(end.isBlocked() && !end.isBlockedBriefly())
                 .setCertain(end.isCertain())
                 .setWanted(end.definition.lossy() && end.isWanted())
                 .setBusy(end.busy);

@@ -22,7 +22,7 @@ final class Timeouts {
     /** How much of that it may wait for its region to get the time to look at it. */
     private static final long LOOK_NANOS = GRACE_NANOS / 3;
 
-    /** How much of it a request may stay at a port that {@linkplain PortEnd#linger lingers}. */
+    /** How much of it a request may stay at a port that {@linkplain PortEnd#linger lingers}, or wait for a buffer. */
     private static final long LINGER_NANOS = 2 * GRACE_NANOS / 3;
 
     /** How long a reader whose take has timed out is expected to ask again. */
@@ -161,8 +161,9 @@ final class Timeouts {
         while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = requireNonNull(lane.waiting.get(lane.position()));
             long overdueNanos = context.nowNanos - first.expiredNanos;
-            boolean lingers =
-                    lane.port.lingers() && first.expiry == Request.Expiry.WAITED && overdueNanos < LINGER_NANOS;
+            boolean lingers = first.expiry == Request.Expiry.WAITED
+                    && overdueNanos < LINGER_NANOS
+                    && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
             if (lingers || (behind && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;

@@ -70,6 +70,11 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
+    public boolean awaitsBuffer(LiveEnd port) {
+        return negotiation.awaitsBuffer(port);
+    }
+
+    @Override
     protected boolean isSearching() {
         return negotiation.isSearching();
     }
@@ -77,6 +82,7 @@ final class AssembledRegion extends Region implements Topology {
     @Override
     protected void run() {
         commit.coordinator.decideReadyRounds();
+        commit.admitShares();
         negotiation.plan();
         part.saveStepCount();
     }

@@ -104,7 +104,8 @@ class ChurnTest {
     @CsvSource({"0, 0, 40", "0, 20, 40", "0, 100, 150", "1, 0, 40", "1, 20, 150"})
     void aBriefTakeGetsTheNearWritersItemThoughAFarOneIsOlder(int farShard, int timeoutMillis, int roundTripMillis) {
         String placement = farShard == 0 ? "far=0 near=1 poll=1" : "far=1 near=0 poll=0";
-        checkBriefPolls("(near, far, poll) { sync(near, poll) sync(far, poll) }", placement, timeoutMillis, roundTripMillis);
+        checkBriefPolls(
+                "(near, far, poll) { sync(near, poll) sync(far, poll) }", placement, timeoutMillis, roundTripMillis);
     }
 
     @ParameterizedTest

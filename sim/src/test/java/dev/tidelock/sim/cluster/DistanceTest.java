@@ -69,6 +69,45 @@ class DistanceTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 20, 0", "0, 60, 50", "0, 150, 50", "2, 60, 5", "2, 150, 50"})
+    void evenIfItsPutsAreBrief(int alarmShard, int roundTripMillis, int timeoutMillis) {
+        Lockstep cluster = new Lockstep(
+                "(alarm, low, out) { fifo<10>(alarm, high) prioritymerger(high, low, merged) sync(merged, out) }",
+                "out=1 high=2 low=2 merged=2 alarm=" + alarmShard);
+        Runnable traffic = traffic(cluster, "low", "out");
+        cluster.spread(roundTripMillis);
+        Service alarm = cluster.open("alarm");
+
+        for (int count = 0; count < 5; count++) {
+            cluster.run(2000 + 17 * count, traffic);
+            alarm.poll(timeoutMillis);
+        }
+        cluster.run(500, traffic);
+
+        assertThat(alarm.completions()).isEqualTo(5);
+    }
+
+    @Test
+    void aBufferOnWhichARoundInDoubtReliesKeepsNoPutFromAnotherReader() {
+        Lockstep cluster = new Lockstep("""
+                (alarm, low, spare, out) {
+                  xrouter(alarm, kept, spare) fifo<10>(kept, high) prioritymerger(high, low, merged) sync(merged, out)
+                }""", "out=1 high=2 low=2 merged=2 alarm=0 kept=0 spare=0");
+        Runnable traffic = traffic(cluster, "low", "out");
+        Service spare = cluster.open("spare");
+        cluster.spread(20);
+        cluster.run(1000, traffic);
+        cluster.hostOf("out").paused = true;
+        cluster.run(50);
+
+        spare.take();
+        cluster.open("alarm").put(item(1));
+        cluster.run(1000);
+
+        assertThat(spare.taken).containsExactly(item(1));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {20, 60, 150})
     void aLowInputFlowsWhileThePortThatCouldFeedTheHighOneIsBusy(int roundTripMillis) {
         Lockstep cluster = new Lockstep("""
