@@ -94,7 +94,7 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean isBlockedBriefly() {
-        return twin != null && twin.reasons > 0 && !twin.overdue && twin.region != region && !super.isBlocked();
+        return twin != null && twin.reasons > 0 && !twin.overdue && twin.region.id != region.id && !super.isBlocked();
     }
 
     @Override

@@ -82,9 +82,9 @@ final class LastCall implements Ends {
         List<Hold> holds = new ArrayList<>();
         for (int use = 0; use < step.uses(); use++) {
             OwnEnd end = (OwnEnd) view.end(step.end(use));
-            Lane used = end == lane.end ? lane : end.choice(step.choice(use));
+            Lane used = isCalled(step.end(use)) ? lane : end.choice(step.choice(use));
             holds.add(
-                    end != lane.end && end.kind().sink()
+                    !isCalled(step.end(use)) && end.kind().sink()
                             ? end.sink(0, stepId, step.value(use))
                             : Hold.use(end, used, 0, stepId, step.value(use), step.refusal()));
             end.busy = true;

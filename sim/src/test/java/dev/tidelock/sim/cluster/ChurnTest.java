@@ -3,11 +3,13 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +118,25 @@ class ChurnTest {
                 "far=%d other=%1$d near=%d poll=%2$d o=%2$d".formatted(farShard, 1 - farShard),
                 timeoutMillis,
                 roundTripMillis);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void aBriefTakeGetsTheItemOfAWriterOnANearShard() {
+        Lockstep cluster =
+                new Lockstep("(near, far, poll) { sync(near, poll) sync(far, poll) }", "poll=0 near=1 far=2");
+        Service poller = cluster.open("poll");
+        cluster.spread(0, 2, 100);
+        cluster.open("far").put(item(1));
+        cluster.run(500);
+        cluster.open("near").put(item(2));
+
+        for (int poll = 0; poll < 6; poll++) {
+            cluster.run(500);
+            poller.poll(30);
+        }
+
+        assumeThat(poller.taken).contains(item(2));
     }
 
     /** Then the far request must still be first for one that can wait. */
