@@ -25,5 +25,18 @@ such ends alone for a moment after half a second (`Handback`), which pauses the 
 them: a step that looks the same may pass through its wires, and then nobody else sees it. If it is cut off then and cannot fail over, that step's clients wait for it. Other clients go on: see
 [doubt-blocks-other-clients](doubt-blocks-other-clients.md).
 
+**A second attempt** left such a step to the child before planning it, by withholding its ends for a claim's time. Simulated for 5 s at a round trip of 20 ms, with
+one writer, a reader at c, and a reader at a that keeps four takes open:
+
+| A step wholly behind a child | Cuts survived, of 8 | Items for a's reader | Its longest gap |
+|---|---|---|---|
+| Is decided above, as now | 0 | 320 | 138 ms |
+| Is left once, and then decided above | 6 | 172 | 212 ms |
+| Is always left | 8 | 76 | 2,088 ms |
+
+Neither was kept. The writer's port changes hands at every turn, and the child, which cannot see a's reader, passes it meanwhile. The last would also starve a step that passes
+through a's wires. No rule can have all of it: one writer's steps commit in order, so if they alternate between two deciders, each waits a message for the one before.
+A fix that keeps the order and the rate must move the root to the fragment that all these steps share, while they run. That was not tried.
+
 **Test.** `DoubtTest.aShardThatAStepDoesNotTouchNeverHoldsItUp`. Three of its eight moments fail without the fix. `aShardThatHasHadItsOwnStepHandsTheOthersBack` fails without `Handback`.
 `aShardThatKeepsHavingStepsDecidesNoOthers` is expected to fail.
