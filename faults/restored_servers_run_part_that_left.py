@@ -5,8 +5,8 @@ A cluster of three grows to six, so that s4's shard has its copies on s4, s5 and
 queue, which then moves to s1's shard. That shard and the catalog each have at most one copy there. s4 to s6 lose their
 disks. The operator puts back their whole folders, and starts all servers, while a writer and a reader keep trying at
 s4. Each acknowledged item must be taken once. s4 to s6 start first, or with `--together` all at once, which makes it a
-race. `--control` puts back only their `groups/shard-N`. `--blocks` stands for disks that are rolled back block by block,
-whose files keep their change times.
+race. `--control` puts back only their `groups/shard-N`. `--blocks` stands for disks that are rolled back block by
+block, whose files keep their change times.
 """
 
 import signal
