@@ -175,6 +175,29 @@ class DeployTest {
     }
 
     @Test
+    void theRepeatOfAForcedUndeployTellsWhatItDropped() {
+        cluster.deploy("counted", "main(in, out) { fifo<8>(in, out) }");
+        assertThat(new TestClient(cluster, "counted", "in").put(1)).isEqualTo(TestClient.COMPLETED);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(cluster.admin().undeploy(new Undeploy("counted", true)).dropped())
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aLossyThatAChangeBringsSparesTheTakeThatWaited() {
+        cluster.deploy("tap", "main(in, out) { sync(in, out) }");
+        TestClient reader = new TestClient(cluster, "tap", "out");
+        TestCluster.await(() -> cluster.shardOf("tap", "out"), shard -> shard.leader() != null);
+        reader.leaveTakeWaiting(1);
+
+        cluster.deploy("tap", "import reo.lossy; main(in, out) { lossy(in, out) }");
+
+        assertThat(new TestClient(cluster, "tap", "in").put(7)).isEqualTo(TestClient.COMPLETED);
+        assertThat(reader.takeAt(1)).isEqualTo("7");
+    }
+
+    @Test
     void aValueInACellIsDroppedOnlyByForce() {
         String cell = "import reo.shiftlossyfifo1; main(in, out) { shiftlossyfifo1(in, out) }";
         cluster.deploy("cell", cell);

@@ -6,6 +6,7 @@ import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ public interface Admin {
     default void install(Part part, List<ByteString> pieces, Runnable saved) {
         install(new Delivery(part.deployment(), 0, 0, part, pieces, true), _ -> saved.run());
     }
+
+    /**
+     * Has a running part save the requests at these ports, for a successor in which their absence would be a reason. It goes
+     * on doing so until it runs again after a freeze, or the term ends.
+     *
+     * @return false if the turn had no room for all that wait, and it must be called again
+     */
+    boolean saveRequestsAt(long deployment, Set<String> ports);
 
     /** Stops the part from firing and ends its sessions, or lets it run again. Rounds in flight still finish. */
     void freeze(long deployment, boolean frozen, Runnable saved);

@@ -18,18 +18,24 @@ import org.jspecify.annotations.Nullable;
  * @param layout the one to which clients are sent
  * @param other while freezing, the layout to come; in later stages, the one before
  * @param move the one that is under way
+ * @param dropped how many items a forced undeploy drops, from when it has counted them
  */
 public record Deployment(
         String name,
         Stage stage,
         Layout layout,
         @Nullable Layout other,
-        @Nullable Move move) {
+        @Nullable Move move,
+        long dropped) {
     /** Of one part, between two shards. */
     public record Move(int from, int to) {}
 
     public Deployment(String name, Stage stage, Layout layout, @Nullable Layout other) {
         this(name, stage, layout, other, null);
+    }
+
+    public Deployment(String name, Stage stage, Layout layout, @Nullable Layout other, @Nullable Move move) {
+        this(name, stage, layout, other, move, 0);
     }
 
     /** What is being done to the connector's parts. */
@@ -96,6 +102,6 @@ public record Deployment(
     }
 
     public Deployment at(Stage next) {
-        return new Deployment(name, next, next == Stage.STOPPED ? layout.retired() : layout, null);
+        return new Deployment(name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped);
     }
 }

@@ -114,7 +114,7 @@ final class Deployer {
             // A repeat, after a lost answer, finds it stopped.
             Deployment known = writer.committed().deployments().get(name);
             if (known != null && known.stage() == Stage.STOPPED) {
-                return new Undeploy.Reply(name, 0);
+                return new Undeploy.Reply(name, request.force() ? known.dropped() : 0);
             }
             Deployment running = writer.committed().requireDeployed(name);
             List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());

@@ -17,10 +17,12 @@ import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
+import dev.tidelock.model.Part;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,6 @@ final class Rollout {
     private final LeaderCalls leaders;
     private final Room room;
     private long stamp;
-    private long dropped;
     private @Nullable ClusterException refusal;
     private volatile boolean stranded;
     private volatile String hindrance = "its shards have not answered yet";
@@ -85,7 +86,7 @@ final class Rollout {
                 if (refusal != null) {
                     throw refusal;
                 }
-                return dropped;
+                return deployment.dropped();
             }
             stamp = deployments.stamp(name);
             try {
@@ -244,11 +245,11 @@ final class Rollout {
             requireDelivered(name, stocks, layout, writer.definition(layout.id()));
         }
         List<Stock> held = frozen.drained() ? Found.stocks(stocks) : remains(layout);
-        dropped = Inheritance.undelivered(held, layout, writer.definition(layout.id())).stream()
+        long dropped = Inheritance.undelivered(held, layout, writer.definition(layout.id())).stream()
                 .mapToLong(Stock::items)
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
-        return new Deployment(name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null);
+        return new Deployment(name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null, null, dropped);
     }
 
     private void conclude(Layout layout) {
@@ -274,10 +275,15 @@ final class Rollout {
     private Frozen freeze(Deployment deployment) {
         Layout layout = deployment.layout();
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
-        List<Orders.Drain> parts = order(layout, Orders.FREEZE);
+        Set<String> saving = savingPorts(deployment.other());
+        Supplier<List<Orders.Drain>> order = () -> calls.all(
+                layout.shards(),
+                shard -> leaders.call(
+                        shard, Orders.FREEZE, new Orders.Freeze(target(layout, shard), saving), ORDER_PATIENCE));
+        List<Orders.Drain> parts = order.get();
         while (anyBusy(parts) && !deadline.passed()) {
             Waiting.sleep(DRAIN_POLL);
-            parts = order(layout, Orders.FREEZE);
+            parts = order.get();
         }
         boolean drained = !anyBusy(parts);
         if (!drained && deployment.stage() != Stage.FORCING) {
@@ -291,6 +297,16 @@ final class Rollout {
                     "drop them with `undeploy --force`");
         }
         return new Frozen(count(calls, leaders, layout, ORDER_PATIENCE), drained);
+    }
+
+    private Set<String> savingPorts(@Nullable Layout next) {
+        return next == null
+                ? Set.of()
+                : definition(next).plan().parts().stream()
+                        .map(Part::savingPorts)
+                        .filter(Objects::nonNull)
+                        .flatMap(List::stream)
+                        .collect(Collectors.toSet());
     }
 
     private static boolean anyBusy(List<Orders.Drain> parts) {

@@ -10,6 +10,7 @@ import dev.tidelock.engine.Move;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.Part;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class Orders {
      * @param heirs how many new parts are fetching at once
      */
     public record Install(Target target, Part part, long forebear, List<Consignment> consignments, int heirs) {}
+
+    /** @param savingPorts those of the connector that is to replace the part's, whose waiting requests it must find */
+    public record Freeze(Target target, Set<String> savingPorts) {}
 
     /** How far a part that is told to freeze had got. */
     public enum Drain {
@@ -64,7 +68,7 @@ public final class Orders {
 
     public static final Method<Install, Installed> INSTALL = new Method<>("install", Install.class, Installed.class);
 
-    public static final Method<Target, Drain> FREEZE = new Method<>("freeze", Target.class, Drain.class);
+    public static final Method<Freeze, Drain> FREEZE = new Method<>("freeze", Freeze.class, Drain.class);
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
     public static final Method<Target, Decided> DECISIONS = new Method<>("decisions", Target.class, Decided.class);
@@ -88,17 +92,7 @@ public final class Orders {
         new Exports(copies).serve(calls);
         calls.serve(INSTALL, this::install);
         calls.serve(LOOK, this::look);
-        calls.serve(
-                FREEZE,
-                target -> obey(target, (admin, done) -> {
-                    Drain drain = admin.report().stream()
-                            .filter(part -> part.deployment() == target.deployment())
-                            .map(part ->
-                                    part.drained() ? Drain.DRAINED : part.outOfStep() ? Drain.OUT_OF_STEP : Drain.BUSY)
-                            .findAny()
-                            .orElse(Drain.LOST);
-                    admin.freeze(target.deployment(), true, () -> done.complete(drain));
-                }));
+        calls.serve(FREEZE, this::freeze);
         calls.serve(
                 THAW,
                 target -> obey(
@@ -132,6 +126,22 @@ public final class Orders {
         calls.serve(
                 REMOVE,
                 target -> obey(target, (admin, done) -> admin.remove(target.deployment(), () -> done.complete(true))));
+    }
+
+    private Drain freeze(Freeze order) {
+        long deployment = order.target().deployment();
+        return obey(order.target(), (admin, done) -> {
+            if (!admin.saveRequestsAt(deployment, order.savingPorts())) {
+                admin.count(deployment, _ -> done.complete(Drain.BUSY));
+                return;
+            }
+            Drain drain = admin.report().stream()
+                    .filter(part -> part.deployment() == deployment)
+                    .map(part -> part.drained() ? Drain.DRAINED : part.outOfStep() ? Drain.OUT_OF_STEP : Drain.BUSY)
+                    .findAny()
+                    .orElse(Drain.LOST);
+            admin.freeze(deployment, true, () -> done.complete(drain));
+        });
     }
 
     private Held look(Target target) {

@@ -31,7 +31,7 @@ public final class ClientLane extends Lane {
     final KeptOutcomes kept;
     public final Chore sweep;
 
-    private final @Nullable DurableWaiting durable;
+    private @Nullable DurableWaiting durable;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
@@ -84,6 +84,15 @@ public final class ClientLane extends Lane {
         if (durable != null) {
             durable.saveChanges();
         }
+    }
+
+    /** Its port has begun to save requests. Returns whether the turn had room for all that wait. */
+    boolean saveAll() {
+        if (durable == null) {
+            durable = new DurableWaiting(this);
+            waiting.countAsSaved();
+        }
+        return durable.saveAll();
     }
 
     void join(PortSession session) {

@@ -93,6 +93,24 @@ final class DurableWaiting {
         save.schedule();
     }
 
+    /** For requests that came while the port saved none. Returns false if it stopped at a full record. */
+    boolean saveAll() {
+        needsLease = true;
+        for (long seq = lane.position(); seq < lane.waiting.end(); seq++) {
+            Request request = lane.waiting.get(seq);
+            if (request != null && request.value != null) {
+                saveChanges();
+                if (context.journal.isFull()) {
+                    return false;
+                }
+            }
+            changed(seq);
+        }
+        saveChanges();
+        savePlace();
+        return true;
+    }
+
     void saveChanges() {
         long seq = Math.max(firstChanged, ledger.nextSeq());
         while (seq < pastChanged) {

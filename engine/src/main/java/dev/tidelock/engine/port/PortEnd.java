@@ -31,6 +31,7 @@ public final class PortEnd extends OwnEnd {
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
     private int lanesAside;
+    private boolean savesForSuccessor;
     private long lingersUntilNanos = Long.MIN_VALUE;
 
     final Generations generations;
@@ -60,7 +61,20 @@ public final class PortEnd extends OwnEnd {
     }
 
     boolean savesRequests() {
-        return savingPorts.contains(definition);
+        return savesForSuccessor || savingPorts.contains(definition);
+    }
+
+    /** See {@link dev.tidelock.engine.Admin#saveRequestsAt}. */
+    public boolean saveForSuccessor() {
+        if (savingPorts.contains(definition)) {
+            return true;
+        }
+        savesForSuccessor = true;
+        return lanes().stream().allMatch(ClientLane::saveAll);
+    }
+
+    public void saveOnlyForItself() {
+        savesForSuccessor = false;
     }
 
     /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */

@@ -6,7 +6,9 @@ import dev.tidelock.engine.store.Ring;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ public final class Waiting {
     private static final int FREE_SLOTS = 64;
 
     private final LivePart part;
-    private final boolean saved;
+    private boolean saved;
     private Ring<Request> requests;
     private long gap;
     private long limit;
@@ -49,6 +51,23 @@ public final class Waiting {
     /** The first seq that may not be offered: it has not arrived, or is cancelled. */
     long limit() {
         return limit;
+    }
+
+    /** The seq after the last that may be known. */
+    long end() {
+        return requests.end();
+    }
+
+    /** The puts are in the log from now on. */
+    void countAsSaved() {
+        List<Value> values = LongStream.range(requests.start(), requests.end())
+                .mapToObj(requests::get)
+                .map(request -> request == null ? null : request.value)
+                .filter(Objects::nonNull)
+                .toList();
+        values.forEach(value -> weigh(value, -1));
+        saved = true;
+        values.forEach(value -> weigh(value, 1));
     }
 
     /** How many requests are known, also beyond the gap. */

@@ -106,6 +106,7 @@ final class AssembledPart {
         forEachClient(ClientLane::saveChanges);
         live.write(new Effect.Enter(stage));
         if (stage == Stage.RUNNING) {
+            ports.values().forEach(PortEnd::saveOnlyForItself);
             forEachClient(ClientLane::start);
         } else {
             regions.values().forEach(region -> region.commit.stop());

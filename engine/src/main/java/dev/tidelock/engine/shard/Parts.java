@@ -44,6 +44,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -175,6 +176,14 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         Delivery.Receipt receipt =
                 parts.containsKey(delivery.deployment()) ? Delivery.Receipt.STARTED : arrivals.accept(delivery);
         context.afterCommit(() -> saved.accept(receipt));
+    }
+
+    @Override
+    public boolean saveRequestsAt(long deployment, Set<String> ports) {
+        AssembledPart part = parts.get(deployment);
+        return part == null
+                || !part.live.isRunning()
+                || ports.stream().map(part::port).filter(Objects::nonNull).allMatch(PortEnd::saveForSuccessor);
     }
 
     @Override

@@ -4,8 +4,10 @@ import static dev.tidelock.engine.Session.NO_TIMEOUT;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.model.Value;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -271,6 +273,37 @@ class DurableWaitingTest {
         cluster.run(10);
         late.session.put(1, large, NO_TIMEOUT);
         assertThat(late.hears()).isEmpty();
+    }
+
+    @Test
+    void aPortThatSavesForItsSuccessorDoesSoInInstalmentsAndLeavesNothingIfItRunsOn() {
+        cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=0");
+        Value large = Value.json('"' + "x".repeat(1 << 20) + '"');
+        Service writer = cluster.open("in", "writer");
+        for (int put = 0; put < 9; put++) {
+            writer.put(put == 0 ? large : Value.json('"' + Integer.toString(put).repeat(1 << 20) + '"'));
+        }
+        Admin admin = cluster.host(0).engine.admin();
+        int calls = 1;
+        for (; !admin.saveRequestsAt(1, Set.of("in", "absent")); calls++) {
+            cluster.run(5);
+        }
+        assertThat(calls).isEqualTo(3);
+        admin.freeze(1, true, () -> {});
+        cluster.run(5);
+        admin.freeze(1, false, () -> {});
+        cluster.run(5);
+
+        Service reader = cluster.open("out", "reader");
+        reader.take();
+        cluster.run(5);
+        assertThat(reader.taken).containsExactly(large);
+        cluster.run(11_000);
+        cluster.elect(0);
+        Service late = cluster.open("out", "late");
+        late.take();
+        cluster.run(5);
+        assertThat(late.taken).isEmpty();
     }
 
     private Service takeOne(long timeoutNanos) {

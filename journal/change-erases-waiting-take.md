@@ -1,0 +1,13 @@
+# A change that brought a `lossy` or a priority passed over waiting requests
+
+**Found by** an independent model tester of the core (`faults/change_erases_waiting_take.py`).
+
+**How it showed.** A stuck broadcast got a `lossy` before each subscriber. The waiting put was acknowledged, and readers that had waited for seconds never got its item.
+
+**Cause.** Only ports at which the old connector could take an absence for a reason had their requests in the log. The freeze ended all others, so the new connector began with empty ports, and the repeats raced.
+
+**Fix.** The order to freeze names the ports that the new connector saves. The old part first writes what waits there, a record's worth at a time, and the change hands that on like any saved request.
+
+**Cost.** Such a change writes the waiting puts to the log before it stops the connector.
+
+**Tests.** `DeployTest.aLossyThatAChangeBringsSparesTheTakeThatWaited` and `DurableWaitingTest.aPortThatSavesForItsSuccessor…`.
