@@ -34,7 +34,7 @@ public final class Orders {
      */
     public record Install(Target target, Part part, long forebear, List<Consignment> consignments, int heirs) {}
 
-    /** @param savingPorts those of the connector that is to replace the part's, whose waiting requests it must find */
+    /** Stops a part, once it has saved what waits at the ports at which its successor will save requests. */
     public record Freeze(Target target, Set<String> savingPorts) {}
 
     /** How far a part that is told to freeze had got. */
