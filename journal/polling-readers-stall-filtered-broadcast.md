@@ -15,6 +15,9 @@ each fragment gives or loses that item as at a folded `lossy` ([architecture](..
 | Optional takes in every round | A mirror would not know which takes a run has used. |
 | Hold the takes that come, and amend the round's shares | It would serve any shape. Not built: it changes what a fragment has logged and voted for. |
 
+**A flaw in the first version.** 150,000 random connectors showed that a planned take behind a filter is not optional if an `#RBA` rule fires in the step:
+without the take, another rule may give an item that the filter drops, which rules the loss out. Such a take now fails its round by leaving, as before.
+
 **Tests.** `ChurnTest.pollingSubscribersStopNoBroadcast` fails in five of six cases without the fix. `AgreementTest` checks optional takes against the reference.
 `StarvationTest` now draws such shapes, round trips and pollers from seeds: 134 of 900 starved before, and 17 do now.
 

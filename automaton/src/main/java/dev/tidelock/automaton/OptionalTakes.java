@@ -28,10 +28,16 @@ final class OptionalTakes {
     /** The nodes that the items of the lossy channels so far would reach. */
     private final BitSet reached = new BitSet();
 
+    /** A rival may then use another rule, and so bring a filter another item. */
+    private final boolean rulesFire;
+
     OptionalTakes(Flow flow) {
         this.flow = flow;
         circuit = flow.circuit;
         candidate = flow.colouring;
+        rulesFire = IntStream.range(0, candidate.changes())
+                .map(candidate::drawnIn)
+                .anyMatch(atom -> atom != Circuit.NONE && circuit.kind[atom] == Kind.RULES);
     }
 
     /** To be called with the judge's acquittal of the candidate that the step describes. */
@@ -85,7 +91,9 @@ final class OptionalTakes {
             return switch (circuit.kind[atom]) {
                 case SYNC -> write(atom, item, passes, arrivals);
                 case FILTER ->
-                    !circuit.expression(atom).holds(flow.effort, item) || write(atom, item, passes, arrivals);
+                    !(passes && rulesFire)
+                            && (!circuit.expression(atom).holds(flow.effort, item)
+                                    || write(atom, item, passes, arrivals));
                 case TRANSFORMER -> {
                     Value result = passes
                             ? candidate.value(circuit.nodeOf[circuit.firstOutput[atom]])

@@ -32,6 +32,10 @@ final class SavedRequests {
 
     void remove(long firstSeq, long lastSeq) {
         runs.remove(Range.closedOpen(firstSeq, lastSeq + 1));
+        // A snapshot leaves it out from now on, so it must not come back with a repeat.
+        if (place != null && terms(place.seq()) == null) {
+            place = null;
+        }
         findFirstEnd();
     }
 

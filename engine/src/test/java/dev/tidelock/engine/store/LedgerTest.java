@@ -38,6 +38,19 @@ class LedgerTest {
         }
     }
 
+    @Test
+    void aWithdrawnRequestsPlaceDoesNotComeBackWithItsRepeat() {
+        Ledger ledger = new Ledger(3, 5, "client", 0, new Sharing());
+        Effect.Await request = new Effect.Await(3, 5, 1, 1, new Effect.Terms(1000, 0, null));
+        ledger.save(request);
+        ledger.place(new Effect.Since(3, 5, 1, 7));
+
+        ledger.withdraw(new Effect.Withdraw(3, 5, 1, 1));
+        ledger.save(request);
+
+        assertThat(ledger.savedPlace()).isEmpty();
+    }
+
     private static Effect.Use anyOutcome(Random random) {
         return switch (random.nextInt(3)) {
             case 0 -> new Effect.Use(3, 5, random.nextLong(), random.nextLong(), null, null);

@@ -49,6 +49,11 @@ class AgreementTest {
         assertThat(cases.seen()).contains("optional take came", "optional take went", "sifted put came");
     }
 
+    @Test
+    void aTakeIsNotOptionalIfAnotherRuleWouldHaveItsFilterDropTheItem() {
+        Cases.runOne(23_574, this::runWithLatitude);
+    }
+
     private void runWithLatitude(Connector connector, Random random) {
         Deployment deployment = new Deployment(connector, random);
         World world = new World(deployment, deployment.reference.initial(), List.of());

@@ -36,9 +36,7 @@ final class Cases {
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        property.accept(
-                                RandomConnectors.generate(seed, 9, MIXES.get((int) (seed % MIXES.size()))),
-                                new Random(seed * 0x9E3779B97F4A7C15L));
+                        runOne(seed, property);
                     } catch (RuntimeException | AssertionError e) {
                         failures.add(new AssertionError("seed " + seed + ": " + e.getMessage(), e));
                     }
@@ -50,6 +48,12 @@ final class Cases {
                     failures,
                     Comparator.comparingInt(failure -> failure.toString().length()));
         }
+    }
+
+    static void runOne(long seed, BiConsumer<Connector, Random> property) {
+        property.accept(
+                RandomConnectors.generate(seed, 9, MIXES.get((int) (seed % MIXES.size()))),
+                new Random(seed * 0x9E3779B97F4A7C15L));
     }
 
     void count(String event) {
