@@ -1,11 +1,13 @@
 package dev.tidelock.compiler;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -60,8 +62,22 @@ final class FlowGraph {
 
     /** The starts, and all that lies beyond them. */
     BitSet reach(Collection<Integer> starts, Direction direction) {
+        return reach(starts, direction, _ -> true);
+    }
+
+    /** The same, by way of the admitted vertices alone. */
+    BitSet reach(Collection<Integer> starts, Direction direction, IntPredicate admits) {
         BitSet reached = new BitSet();
-        spread(starts, direction, _ -> true, (vertex, _) -> reached.set(vertex));
+        starts.forEach(reached::set);
+        Queue<Integer> next = new ArrayDeque<>(starts);
+        for (Integer vertex; (vertex = next.poll()) != null; ) {
+            for (Edge edge : edges(vertex, direction)) {
+                if (!reached.get(edge.to()) && admits.test(edge.to())) {
+                    reached.set(edge.to());
+                    next.add(edge.to());
+                }
+            }
+        }
         return reached;
     }
 

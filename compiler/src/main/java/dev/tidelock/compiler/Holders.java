@@ -229,6 +229,9 @@ final class Holders {
                 || primitive instanceof Primitive.Rules) {
             treatments.addExpression(vertex, channel);
         }
+        if (Joins.waitsForSeveral(primitive, channel.inputs().size())) {
+            treatments.addJoin(vertex);
+        }
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
             totals.addRules(vertex, rules, channel.inputs().size());

@@ -42,7 +42,7 @@ record Profile(
      *
      * @param commonAfter a digest of {@code after} without the routes to ports that the other connector lacks
      */
-    record Treatment(PortSet before, PortSet after, long commonAfter) {
+    record Treatment(PortSet before, PortSet after, long commonAfter, Joins.Debts debts) {
         boolean sameWayOut(Treatment heir) {
             return after.digest == heir.after.digest;
         }

@@ -193,6 +193,10 @@ public final class Succession {
         if (!profile.goesOnIn(heir)) {
             return "the way to it and the way from it both change";
         }
+        if (!profile.holder().register()
+                && heir.treatment().debts().exceed(profile.treatment().debts())) {
+            return "would lie before a new join, for which its items have no partners or credits";
+        }
         if (old.bypasses(profile, heir)) {
             return "would gain a reader that may have had the same items already";
         }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /** Finds each holder's {@link Profile.Treatment}: the expressions that its items have passed, and those that they will. */
@@ -23,6 +24,7 @@ final class Treatments {
     private final Map<Integer, PortSet> ports;
     private final Map<Integer, PortSet> namedPorts;
     private final BitSet holders = new BitSet();
+    private final BitSet joins = new BitSet();
 
     /** The region of each channel that judges or rewrites items. */
     private final Map<Integer, Integer> expressions = new HashMap<>();
@@ -37,6 +39,10 @@ final class Treatments {
 
     void addExpression(int vertex, Channel channel) {
         expressions.put(vertex, wiring.region(channel));
+    }
+
+    void addJoin(int vertex) {
+        joins.set(vertex);
     }
 
     void addHolder(int vertex) {
@@ -55,6 +61,7 @@ final class Treatments {
                         wiring.region(
                                 graph.edges(buffer, Direction.UP).getFirst().to())]);
         SideChecks checks = sideChecks(ways);
+        Joins debts = new Joins(graph, ways, holders, joins);
         PortSet[] before = ways.routes(
                 Direction.UP,
                 vertex -> namedPorts.getOrDefault(vertex, PortSet.NONE),
@@ -68,20 +75,22 @@ final class Treatments {
                         guarded(past(vertex, Direction.UP, before, checks), vertex, guards, gates)
                                 .through(rules.storing()),
                         past(vertex, Direction.DOWN, after, checks).through(rules.giving()),
-                        past(vertex, Direction.DOWN, common, checks).digest)
-                : new Profile.Treatment(before[vertex], after[vertex], common[vertex].digest);
+                        past(vertex, Direction.DOWN, common, checks).digest,
+                        debts.of(vertex))
+                : new Profile.Treatment(before[vertex], after[vertex], common[vertex].digest, debts.of(vertex));
     }
 
     private SideChecks sideChecks(Ways ways) {
         PortSet[] sources = ways.ports(Direction.UP, vertex -> namedPorts.getOrDefault(vertex, PortSet.NONE));
+        IntPredicate meetsItself = vertex -> PortSet.overlap(graph.edges(vertex, Direction.UP).stream()
+                .map(edge -> sources[edge.to()])
+                .toList());
         return new SideChecks(
                 graph,
-                expressions::containsKey,
+                // A drain that waits for something else, such as an approval, is a check too.
+                vertex -> expressions.containsKey(vertex) || (joins.get(vertex) && !meetsItself.test(vertex)),
                 vertex -> ports.containsKey(vertex) || (holders.get(vertex) && !isDrain(vertex)),
-                vertex -> graph.edges(vertex, Direction.DOWN).isEmpty()
-                        || PortSet.overlap(graph.edges(vertex, Direction.UP).stream()
-                                .map(edge -> sources[edge.to()])
-                                .toList()));
+                vertex -> graph.edges(vertex, Direction.DOWN).isEmpty() || meetsItself.test(vertex));
     }
 
     /** A cell's region lies on both its sides, so only the guards that its content cannot reach decide what enters it. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InheritanceTest {
     private static final String FEED = """
@@ -150,6 +151,41 @@ class InheritanceTest {
         for (String after : List.of(cell.formatted("a", "$m"), cell.formatted("a * 10", "$m + 1"))) {
             assertThat(Bequest.of(before, after, "x->y:$m").places()).hasSize(1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "transformer<\"value * 10\">(x, p) fifo<9>(p, q) binop<\"[a, b]\">(y, q, out)",
+                "sync(y, out) fifofull<0>(y, r) fifofull<0>(r, k) syncdrain(k, x)"
+            })
+    void heldItemsGetNoJoinForWhichTheyLeftNoPartnerAndTookNoCredit(String join) {
+        String row = "main(in, out) { sync(in, x) fifo<9>(x, y) %s }";
+        Definition before = Bequest.define(row.formatted("sync(y, out)"));
+        Definition after = Bequest.define(row.formatted(join));
+
+        assertRefused(new Bequest(before, atX("1"), after), "new join");
+        assertThat(new Bequest(before, _ -> List.of(), after).inheritance.losses())
+                .isEmpty();
+    }
+
+    @Test
+    void butOneWithAnotherStreamOrWithThemselves() {
+        String row = "main(in, %s out) { sync(in, x) fifo<9>(x, y) %s }";
+        for (String after : List.of(
+                row.formatted("other,", "fifo<9>(other, q) binop<\"[a, b]\">(y, q, out)"),
+                row.formatted("", "fifo<9>(y, p) fifo<9>(y, q) binop<\"[a, b]\">(p, q, out)"))) {
+            assertThat(Bequest.of(row.formatted("", "sync(y, out)"), after, "x->y")
+                            .places())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void anApprovalDoesNotMoveAcrossHeldItems() {
+        String row = "main(in, ok, out) { sync(in, x) fifo<9>(x, y) sync(y, out) syncdrain(@, ok) }";
+
+        assertRefused(Bequest.of(row.replace("@", "y"), row.replace("@", "x"), "x->y"), "both change");
     }
 
     @Test

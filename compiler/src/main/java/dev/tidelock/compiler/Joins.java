@@ -1,0 +1,87 @@
+package dev.tidelock.compiler;
+
+import dev.tidelock.compiler.FlowGraph.Direction;
+import dev.tidelock.compiler.FlowGraph.Edge;
+import dev.tidelock.model.Primitive;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Finds the holders that lie between a fork and a channel that waits for both its branches. What they hold is counted
+ * elsewhere too: by a partner in the other branch, or by a missing credit if that branch holds nothing.
+ */
+final class Joins {
+    /** For how many other branches a holder's items must have a partner, and for how many a credit. */
+    record Debts(int partners, int credits) {
+        boolean exceed(Debts other) {
+            return partners > other.partners || credits > other.credits;
+        }
+    }
+
+    private final FlowGraph graph;
+    private final BitSet holders;
+    private final int[] partners;
+    private final int[] credits;
+
+    Joins(FlowGraph graph, Ways ways, BitSet holders, BitSet joins) {
+        this.graph = graph;
+        this.holders = holders;
+        partners = new int[graph.size()];
+        credits = new int[graph.size()];
+        PortSet[] above = ways.ports(
+                Direction.UP,
+                vertex -> holders.get(vertex) ? PortSet.of(Integer.toString(vertex), true) : PortSet.NONE);
+        joins.stream().forEach(join -> {
+            List<Integer> inputs =
+                    graph.edges(join, Direction.UP).stream().map(Edge::to).toList();
+            // Most joins are guards, whose inputs come through the same holders.
+            if (inputs.stream()
+                            .mapToLong(input -> above[input].digest)
+                            .distinct()
+                            .count()
+                    > 1) {
+                weigh(inputs);
+            }
+        });
+    }
+
+    static boolean waitsForSeveral(Primitive primitive, int inputs) {
+        return primitive instanceof Primitive.SyncDrain
+                || (primitive instanceof Primitive.Rules rules
+                        && inputs > 1
+                        && (!rules.cells().isEmpty()
+                                || rules.rules().stream()
+                                        .anyMatch(rule -> rule.inputs().size() > 1)));
+    }
+
+    Debts of(int holder) {
+        return new Debts(partners[holder], credits[holder]);
+    }
+
+    private void weigh(List<Integer> inputs) {
+        BitSet once = new BitSet();
+        BitSet shared = new BitSet();
+        List<BitSet> branches = new ArrayList<>();
+        for (int input : inputs) {
+            BitSet upstream = graph.reach(List.of(input), Direction.UP);
+            upstream.stream().filter(once::get).forEach(shared::set);
+            once.or(upstream);
+            branches.add(upstream);
+        }
+        BitSet forked = graph.reach(shared.stream().boxed().toList(), Direction.DOWN, once::get);
+        branches.removeIf(branch -> !branch.intersects(shared));
+        for (BitSet branch : branches) {
+            branch.and(forked);
+            branch.andNot(shared);
+            branch.and(holders);
+        }
+        int direct = (int) branches.stream().filter(BitSet::isEmpty).count();
+        for (BitSet branch : branches) {
+            branch.stream().forEach(holder -> {
+                partners[holder] += branches.size() - direct - 1;
+                credits[holder] += direct;
+            });
+        }
+    }
+}
