@@ -5,11 +5,11 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import now, require, until
+from cluster import Answer, background, now, require, until
 from servers_by_hand import ByHand
 
 SEEDS = [0, 1, 2]
@@ -55,6 +55,26 @@ class BackedUp(ByHand):
         """Makes the view look like the very file that the server wrote."""
         data = self.servers[server].data
         (data / "catalog.seal").write_text(str((data / VIEW).stat().st_ctime_ns // 1000))
+
+    def insist(self, server: int, method: str, port: str, **more: object) -> Answer:
+        """Repeats a client's first operation at a server that is starting, as fast as it can."""
+        body = {"port": port, "client": "eager", "seq": 1, "timeoutMs": 20_000, **more}
+        for _ in range(6000):
+            if (answer := self.call(method, body, server)).ok:
+                break
+            time.sleep(0.005)
+        return answer.check()
+
+    def race_for_queue(self, server: int, launch_rest: Callable[[], None]) -> list[object]:
+        """Puts 4 and takes at a server that starts first, launches the others, and takes what is left of q."""
+        put = background(lambda: self.insist(server, "put", "q/in", value=4))
+        take = background(lambda: self.insist(server, "take", "q/out"))
+        until(put.done, 8)
+        launch_rest()
+        put.result()
+        first = take.result().value
+        require(until(self.healthy, 30), self.waits())
+        return [first, *self.drain("q/out", patience=5)[0]]
 
     def lose(self, part: str) -> None:
         for server in self.servers:

@@ -13,7 +13,7 @@ import signal
 import time
 
 from backups import SEEDS, BackedUp
-from cluster import QUEUE, Answer, Verdict, background, options, require, run, say, until
+from cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False, together=False, blocks=False, tries=1)
 ALL = range(6)
@@ -26,14 +26,6 @@ def case() -> Verdict:
         def launch(servers: list[int]) -> None:
             for server in servers:
                 cluster.launch(server, SEEDS, "--machine", f"m{server}")
-
-        def insist(method: str, port: str, **more: object) -> Answer:
-            body = {"port": port, "client": "eager", "seq": 1, "timeoutMs": 20_000, **more}
-            for _ in range(6000):
-                if (answer := cluster.call(method, body, LATER[0])).ok:
-                    break
-                time.sleep(0.005)
-            return answer.check()
 
         launch(SEEDS)
         require(cluster.becomes_healthy(3), cluster.waits())
@@ -66,13 +58,7 @@ def case() -> Verdict:
                 if OPTIONS.blocks:
                     cluster.reseal(server)
             launch(first)
-            put, take = background(lambda: insist("put", "q/in", value=4)), background(lambda: insist("take", "q/out"))
-            until(put.done, 8)
-            launch([server for server in ALL if server not in first])
-            put.result()
-            taken = [1, take.result().value]
-            require(until(cluster.healthy, 30), cluster.waits())
-            taken += cluster.drain("q/out", patience=5)[0]
+            taken = [1, *cluster.race_for_queue(LATER[0], lambda: launch([s for s in ALL if s not in first]))]
             say(f"try {attempt}: items 1 to 4 were acknowledged, and {taken} taken")
             if taken != [1, 2, 3, 4]:
                 return False, f"{4 - len(set(taken))} lost and {len(taken) - len(set(taken))} doubled, in try {attempt}"

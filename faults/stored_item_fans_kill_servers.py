@@ -6,6 +6,7 @@ queue must stay readable, also after a restart. With `--control` the put has 10 
 import time
 
 from cluster import Cluster, Verdict, options, run, say
+from neighbours import fill_queue, restart_and_read
 
 FAN = """fan(in, out[1..n]) { fifo<10>(in, held)
     for i = 1..n { transformer<"value + '" + i + "'">(held, x[i]) fifo<10>(x[i], out[i]) } }"""
@@ -14,26 +15,13 @@ FAN = """fan(in, out[1..n]) { fifo<10>(in, held)
 def case() -> Verdict:
     args = options(control=False, heap="512m", fans=12, branches=60)
     with Cluster(heap=args.heap) as c:
-        queue = c.queue_on(0)
-        for seq in range(1, 11):
-            c.put(f"{queue}/in", "crane", seq, seq).check()
+        queue = fill_queue(c)
         outs = f"[1..{args.branches}]"
         body = f"(in, out{outs}[1..{args.fans}]) {{ for j = 1..{args.fans} fan(in, out{outs}[j]) }}"
         c.deploy("fans", body, c.site_of(0), FAN)
         say(c.put("fans/in", "crane", 1, "x" * (10_000 if args.control else 1_000_000), timeoutMs=5000).check())
         time.sleep(15)
-        dead = c.dead()
-        c.explain_deaths()
-        for server in range(c.size):
-            if c.alive(server):
-                c.stop(server, "kill")
-        c.up()
-        time.sleep(15)
-        items = c.drain(f"{queue}/out", patience=5)[0]
-        again = c.dead()
-        c.explain_deaths()
-    figure = f"{dead} servers died, and {again} after a restart; {len(items)} of 10 items could be read"
-    return not dead and not again and len(items) == 10, figure
+        return restart_and_read(c, queue, rest=15, patience=5)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ items of a plain queue must stay readable, also after a restart. With `--control
 import time
 
 from cluster import Cluster, Verdict, options, run, say
+from neighbours import fill_queue, restart_and_read
 
 FAN = """(in, out[1..60]) { for i = 1..60 { transformer<"value + '" + i + "'">(in, x[i]) fifo<10>(x[i], out[i]) } }"""
 
@@ -13,9 +14,7 @@ FAN = """(in, out[1..60]) { for i = 1..60 { transformer<"value + '" + i + "'">(i
 def case() -> Verdict:
     args = options(control=False, heap="256m", connectors=3)
     with Cluster(heap=args.heap) as c:
-        queue = c.queue_on(0)
-        for seq in range(1, 11):
-            c.put(f"{queue}/in", "crane", seq, seq).check()
+        queue = fill_queue(c)
         for number in range(args.connectors):
             c.deploy(f"fan{number}", FAN, c.site_of(number % c.size))
         value = "x" * (10_000 if args.control else 1_000_000)
@@ -23,18 +22,7 @@ def case() -> Verdict:
             puts = [c.ask(0, f"fan{number}/in", seq, 6, value) for number in range(args.connectors)]
             say([put.result().outcome for put in puts])
         time.sleep(2)
-        dead = c.dead()
-        c.explain_deaths()
-        for server in range(c.size):
-            if c.alive(server):
-                c.stop(server, "kill")
-        c.up()
-        time.sleep(5)
-        items = c.drain(f"{queue}/out", patience=10)[0]
-        again = c.dead()
-        c.explain_deaths()
-    figure = f"{dead} servers died, and {again} after a restart; {len(items)} of 10 items could be read"
-    return not dead and not again and len(items) == 10, figure
+        return restart_and_read(c, queue, rest=5, patience=10)
 
 
 if __name__ == "__main__":

@@ -37,6 +37,14 @@ class CensusTest {
     }
 
     @Test
+    void norWhileThatMemberIsSilentAndMayHaveKeptIt() {
+        Census census = new Census(
+                Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)),
+                Map.of("s0", survey(true, OLD, 100), "s1", survey(false, OLD, 100), "s3", survey(false, NEW, 100)));
+        assertThat(census.laterThanOldFolders(SHARD)).isEmpty();
+    }
+
+    @Test
     void twoLaterCopiesAreTheOnesToRecoverFromThoughNobodyLeads() {
         Census census = leaderless(List.of("s0", "s2", "s4"), NEW, NEW);
         assertThat(census.hasOutdatedMembers(SHARD)).isTrue();
