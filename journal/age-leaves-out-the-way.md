@@ -12,6 +12,6 @@
 **Cause.** An age was taken when a message left, and read as if it had arrived at once. Two guesses, of 50 and 100 ms, stood in for the way.
 
 **Cost.** One more round trip for each admin change, and for most resumes over HTTP. A slow answer makes a request seem older, so it is asked for again, a few times, and may then get 503.
-Requests within 10 ms of each other, and admin calls within 50 ms, count as made together.
+Admin calls within 50 ms count as made together. Requests once did within 10 ms, [which was wrong](near-put-fires-after-resume.md).
 
 **Tests.** `ChangesTest.aCallThatWasHeldOnItsWayToTheLeaderDoesNothing`, `GenerationsTest.aSingleResumeMustShowWhatItFollows`, and `ForwardingTest.aRequestThatWasSlowOnItsWay…` and `aRequestThatShowedAnOutdated…`.

@@ -5,6 +5,5 @@
 - **Cause.** One sequential executor completed all of a session's futures, and the handler was running on it.
 - **Fix.** `saveDone` and `closeAsync` complete on the pool. A put's or take's future, or a stage of one, completes out of turn if a handler
   waits for it. A `ForkJoinPool` of one thread was considered, but its spare threads would have broken the order.
-- **Cost.** Still open: a handler that waits for `allOf` of its session's later futures, or for one through `thenCompose`, which the library
-  cannot see.
+- **What it left.** [A wait for `allOf`](handler-waits-for-all-of.md).
 - **Test.** `CallersTest.aHandlerMayWaitForItsOwnSession`.

@@ -1,8 +1,12 @@
-# A future's handler hangs on `allOf`
+# A future's handler hung on `allOf`
 
-- **Found by** an independent model tester who tried to break [the first fix](future-waits-for-own-session.md): `faults/handler_waits_for_all_of.py`. It is open.
-- **Cause.** `allOf` and `thenCompose` make futures that the library does not own, so it does not hear of the wait.
-- **Failed attempt.** While answers queued, the library looked every 20 ms at whether their handler's thread was parked on a future. If so, it completed out of turn those that
-  something foreign depended on. That ended the hang. But another independent model tester attached handlers by `anyOf(take, shutdown)`, each with a blocking put, and 76 of 200 items
-  were handled out of order (`faults/relay_loses_order.py`). A parked thread does not say which future it waits for, so the two cannot be told apart.
-- **Why it stays.** The attempt was undone. A hang shows at once, and `thenAcceptAsync` avoids it. A wrong order does not show.
+- **Found by** an independent model tester who tried to break [the first fix](future-waits-for-own-session.md): `faults/handler_waits_for_all_of.py`.
+- **Cause.** `allOf` and `thenCompose` make futures that the library does not own, so it did not hear of the wait.
+- **Failed attempt.** While answers queued, the library looked at whether their handler's thread was parked on a future. If so, it completed out of turn all that
+  something foreign depended on. Another independent model tester attached handlers by `anyOf(take, shutdown)`, each with a blocking put, and 76 of 200 items
+  were handled out of order (`faults/relay_loses_order.py`). A parked thread does not say which future it waits for.
+- **Fix.** The futures do say it. `Waiters` follows the JDK's links from a queued answer to the threads that wait on it. Only an answer that a handler
+  waits for goes out of turn, and such answers go one at a time, in order.
+- **Cost.** The links are private, so it reads them with `sun.misc.Unsafe`. A JVM that denies that, or links futures otherwise, hangs as before, and reorders
+  nothing. Such a wait takes 2 to 100 ms longer.
+- **Tests.** `CallersTest.aHandlerMayWaitForACombinationOfLaterFutures`, `onlyWhatAHandlerWaitsForGoesOutOfTurnAndThatInOrder` and `aHandlerThatWaitsForSomethingElseKeepsItsTurn`.

@@ -1,7 +1,7 @@
 # Requests of a resumed or erased name failed at a failover
 
 **Found by** independent model testers who tried to break [the generations](put-fires-after-resume.md) (`faults/reused_name_fails_at_failover.py`,
-`faults/fresh_request_is_superseded.py`). The first is fixed.
+`faults/fresh_request_is_superseded.py`).
 
 **How it showed.** A put that waited out a failover got 503, "the client has been erased", though that had been long before.
 
@@ -16,6 +16,19 @@ in, and it is only a moment after it on a copy that was running.
 **Test.** `GenerationsTest.aRequestFromBeforeAResumeStaysOutAfterAFailover`, `aRequestFromAfterAResumeOrAnErasureOutlastsALongOutage` and
 `aGenerationKeepsItsAgeAmongVeryManyLaterOnes`. The last failed at first: idle clients leave tombstones at a takeover, which dated their generations anew.
 
-**Still open.** A leader that has just restarted, or just received the part, has held every generation only since then. A request that came earlier, through a server
-that does not know the name's generation, gets 503, and its repeat works. A saved age would not help, since no clock of that server ran through the outage. A saved time of
-day would, but a jump of the clock could then double an item. A forwarding server with a copy of its own could vouch for the request; one without cannot, so that was not built.
+## A leader that has just started
+
+**How it showed.** A leader that has restarted, or just received the part, has held every generation only since then. A request that came earlier, through a server
+that did not know the name, got 503. A deploy to another site did that to 45 of 1,500 puts (`faults/request_in_move_is_superseded.py`).
+
+**Fix.** Such a leader says that it doubts. The request's server then asks the shard's copies (`Seniors`), and one that held the generation before the request
+came is proof. A copy counts from when its log got the record (`Appends`), so it can vouch even if it learned of the commit late, or has restarted itself.
+At first only the shards that the request had been sent to were asked, and the deploy still failed. Now the shard on the other side of a change is asked too.
+
+**Cost.** A stale request that such a leader doubts gets its 503 up to 3 s later.
+
+**Tests.** `GenerationsTest.aCopyThatRanOnKnowsWhatARestartedLeaderDoubts` and `aNewNameGetsPastLostTombstones…`, `ForwardingTest.aCopyThatHeldTheGenerationFirst…`, `AppendsTest`.
+
+**Still open** (`fresh_request_is_superseded --fault all --servers 5`). If every copy restarts after the request came, no clock that saw the generation ran through
+the outage. The request gets 503, and its repeat works. A saved time of day would help, but a jump of the clock could then double an item. Telling every server of
+every shard's progress would help too, and was not built. By reading, a change within one shard also dates anew a generation that 4,096 later ones have followed.

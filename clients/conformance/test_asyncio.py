@@ -35,6 +35,22 @@ class Asyncio(unittest.IsolatedAsyncioTestCase):
             items = [outcome.item.parse() for outcome in taken if isinstance(outcome, tidelock.Completed)]
             self.assertEqual(items, ["for the cancelled take", "fills the window", "end"])
 
+    async def test_later_items_move_up_when_a_take_is_cancelled_that_has_its_item(self) -> None:
+        source, sink = self.cluster.new_queue()
+        async with self.connection as connection:
+            writer, reader = await connection.writer(source), await connection.reader(sink)
+            first, second = asyncio.create_task(reader.take()), asyncio.create_task(reader.take())
+            await asyncio.sleep(0)
+            # From here the loop does not run, so neither caller hears its item.
+            puts = [await writer.submit("a"), await writer.submit("b")]
+            deadline = time.monotonic() + PATIENCE_SECONDS
+            while reader.outstanding and time.monotonic() < deadline:
+                time.sleep(0.01)
+            first.cancel()
+
+            self.assertEqual([(await second).seq, (await reader.take()).seq], [1, 2])
+            await asyncio.gather(*puts)
+
     async def test_idle_sessions_cost_nothing_and_still_say_done(self) -> None:
         source, sink = self.cluster.new_queue()
         async with self.connection as connection:

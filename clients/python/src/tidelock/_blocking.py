@@ -75,7 +75,7 @@ class Reader(PortReader, _Blocking):
         outcome: Pending[Outcome] = Pending()
         with self._calling(outcome, timeout) as call:
             self._start(call)
-            return outcome.result()
+            return self._claim(call, outcome.result())
 
     def __iter__(self) -> "Reader":
         return self

@@ -12,7 +12,7 @@ from tidelock._options import ClusterOptions, SessionOptions
 from tidelock._servers import Servers
 from tidelock._session import Session
 from tidelock._subscription import Subscription
-from tidelock._values import Completed, Refused, to_payload
+from tidelock._values import Completed, Outcome, Refused, to_payload
 from tidelock._window import NEVER, Call, Promise
 
 
@@ -129,6 +129,10 @@ class PortReader(PortSession):
             self._session.acknowledge(seq)
             if self._subscription is not None:
                 self._subscription.refill()
+
+    def _claim(self, call: Call, told: Outcome) -> Outcome:
+        with self._session.lock:
+            return self._session.takers.claim(call, told)
 
     def _start(self, call: Call) -> None:
         if self._subscription is not None:

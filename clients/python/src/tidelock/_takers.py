@@ -7,7 +7,7 @@ waiting, and the next caller starts none. Any other word goes only to the caller
 from collections import OrderedDict
 
 from tidelock._errors import TidelockError
-from tidelock._values import Completed, Refused, Unknown
+from tidelock._values import Completed, Outcome, Refused, Unknown
 from tidelock._window import CANCELLED, GRACE_SECONDS, NEVER, Call, News, Operation, Window, Word
 
 
@@ -24,6 +24,8 @@ class Takers:
         self._waiting: OrderedDict[Call, None] = OrderedDict()
         # Those of the waiting that have no take of their own.
         self._relying: OrderedDict[Call, None] = OrderedDict()
+        # Callers that were given an item and have yet to claim it, in order.
+        self._promised: OrderedDict[Call, None] = OrderedDict()
         # How many takes have had no last word.
         self._takes = 0
 
@@ -58,12 +60,21 @@ class Takers:
                 return
 
     def abandon(self, call: Call) -> None:
-        """The caller will hear nothing, so an item that it was given goes to the next."""
+        """The caller will hear nothing, so an item that it was given goes to the next, and later items move up."""
         item, call.word = call.word, None
         self._remove(call)
+        self._promised.pop(call, None)
         if isinstance(item, Completed):
+            for later in self._promised:
+                if isinstance(later.word, Completed) and later.word.seq > item.seq:
+                    later.word, item = item, later.word
             self._hand_over(item.seq, item)
             self.unclaimed = OrderedDict(sorted(self.unclaimed.items()))
+
+    def claim(self, call: Call, told: Outcome) -> Outcome:
+        """What a caller hears, which is an earlier item than it was told if another caller has given up since."""
+        self._promised.pop(call, None)
+        return call.word if isinstance(call.word, Completed) else told
 
     def cancel(self) -> None:
         for call in self._waiting:
@@ -113,6 +124,8 @@ class Takers:
     def _tell(self, call: Call, word: Word) -> None:
         self._remove(call)
         call.word = word
+        if isinstance(word, Completed):
+            self._promised[call] = None
         self._news.append((call.promise, word, None))
 
     def _remove(self, call: Call) -> None:

@@ -78,7 +78,7 @@ class Reader(PortReader, _Awaiting):
         outcome: asyncio.Future[Outcome] = asyncio.Future()
         with self._calling(outcome, timeout) as call:
             self._start(call)
-            return await outcome
+            return self._claim(call, await outcome)
 
     def __aiter__(self) -> "Reader":
         return self

@@ -15,6 +15,9 @@ final class Call {
     final long startNanos = System.nanoTime();
     final long timeoutNanos;
 
+    /** Whether it hears its item some time after it is told, and may be revoked until then. */
+    boolean claimsLater;
+
     boolean cancelled;
     volatile boolean toldUnknown;
     /** A put's number, once it has one. */

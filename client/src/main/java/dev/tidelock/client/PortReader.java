@@ -26,7 +26,7 @@ public final class PortReader extends PortSession {
     public Outcome take(@Nullable Duration timeout) {
         Loop.refuseToBlock();
         Pending pending = new Pending();
-        Call call = start(pending, timeout);
+        Call call = start(new Call(pending, timeout, true));
         try {
             return Futures.await(pending.outcome);
         } catch (TidelockException e) {
@@ -44,7 +44,9 @@ public final class PortReader extends PortSession {
 
     public CompletableFuture<Outcome> takeAsync(@Nullable Duration timeout) {
         Pending pending = new Pending();
-        Call call = start(pending, timeout);
+        Call call = new Call(pending, timeout, true);
+        call.claimsLater = true;
+        start(call);
         return completions.of(pending.outcome, new Completions.Fate() {
             @Override
             public boolean abandon() {
@@ -54,6 +56,11 @@ public final class PortReader extends PortSession {
             @Override
             public void cancel() {
                 session.revoke(call);
+            }
+
+            @Override
+            public @Nullable Outcome hear(@Nullable Outcome outcome) {
+                return outcome instanceof Outcome.Completed ? session.claim(call) : outcome;
             }
         });
     }
@@ -89,8 +96,7 @@ public final class PortReader extends PortSession {
         }
     }
 
-    private Call start(Pending pending, @Nullable Duration timeout) {
-        Call call = new Call(pending, timeout, true);
+    private Call start(Call call) {
         session.take(List.of(call));
         return call;
     }

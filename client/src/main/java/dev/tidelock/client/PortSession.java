@@ -24,6 +24,11 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
         return session.nextSeq();
     }
 
+    /** Tells the session's cluster from every other. It is empty with servers of release 0.2.0 or before. */
+    public String clusterId() {
+        return session.atOpen().getCluster();
+    }
+
     /** The client's {@code done} when the session opened. */
     public long doneAtOpen() {
         return session.atOpen().getDone();

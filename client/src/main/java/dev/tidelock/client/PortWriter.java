@@ -56,8 +56,9 @@ public final class PortWriter extends PortSession {
             }
 
             @Override
-            public void hear(@Nullable Outcome outcome) {
+            public @Nullable Outcome hear(@Nullable Outcome outcome) {
                 told(put, outcome);
+                return outcome;
             }
         });
     }

@@ -161,6 +161,10 @@ final class Session implements Link.Listener {
         flushIn(0);
     }
 
+    synchronized Outcome claim(Call take) {
+        return takers.claim(take);
+    }
+
     /** Lets {@code done} pass a blocking or future put. */
     synchronized void heard(Call put) {
         putters.heard(put);
@@ -494,6 +498,10 @@ final class Session implements Link.Listener {
             failure = error;
             answers.failAll(error);
             takers.failAll(error);
+            if (forgetSent && error.code() == Code.FORGOTTEN) {
+                // Nothing is kept that a done could release.
+                done.saved(Long.MAX_VALUE);
+            }
             done.fail(error);
             wakeCallers();
         }

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -23,6 +24,8 @@ final class Takers implements Answers.Listener {
     private final Set<Call> relying = new LinkedHashSet<>();
     /** The takes that have had no last word, each with the call that started it. */
     private final Map<Long, Call> takes = new LinkedHashMap<>();
+    /** Callers that were given an item and have yet to {@link #claim} it, in order. */
+    private final Set<Call> promised = new LinkedHashSet<>();
     /** Items that came while nobody waited. */
     private final NavigableMap<Long, Outcome.Completed> unclaimed = new TreeMap<>();
 
@@ -80,12 +83,26 @@ final class Takers implements Answers.Listener {
         return waiting.remove(call);
     }
 
-    /** Also takes back an item that is on its way to the caller, who must then not hear it. */
+    /** Also takes back an item that is on its way to the caller, who must then not hear it. Later items move up. */
     void revoke(Call call) {
         if (!abandon(call) && call.word instanceof Outcome.Completed item) {
             call.word = null;
-            handOver(item);
+            Outcome.Completed spare = item;
+            for (Call later : promised) {
+                if (later.word instanceof Outcome.Completed newer && newer.seq() > spare.seq()) {
+                    later.word = spare;
+                    spare = newer;
+                }
+            }
+            promised.remove(call);
+            handOver(spare);
         }
+    }
+
+    /** The item that a caller hears, which is an earlier one than it was told if another caller was revoked since. */
+    Outcome claim(Call call) {
+        promised.remove(call);
+        return (Outcome) Objects.requireNonNull(call.word);
     }
 
     /** Call whenever the window may have gained room. */
@@ -184,6 +201,9 @@ final class Takers implements Answers.Listener {
     private void tell(Call call, Object word) {
         abandon(call);
         call.word = word;
+        if (call.claimsLater && word instanceof Outcome.Completed) {
+            promised.add(call);
+        }
         news.add(call.callback, word);
     }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.fake.FakeCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -88,6 +90,83 @@ class CallersTest extends ClientFixture {
         assertAllComplete(putAll(writer, items(1, 3)));
 
         assertThat(handled).succeedsWithin(30, TimeUnit.SECONDS).isEqualTo(2L);
+    }
+
+    @Test
+    void aHandlerMayWaitForACombinationOfLaterFutures() {
+        CompletableFuture<Outcome> first = reader.takeAsync();
+        CompletableFuture<Outcome> second = reader.takeAsync();
+        CompletableFuture<Long> handled = first.thenApply(taken -> {
+            CompletableFuture.allOf(second, reader.takeAsync().thenApply(Outcome::seq))
+                    .join();
+            CompletableFuture.anyOf(new CompletableFuture<>(), reader.takeAsync())
+                    .join();
+            return CompletableFuture.completedFuture(0)
+                    .thenCompose(zero -> reader.takeAsync())
+                    .join()
+                    .seq();
+        });
+
+        assertAllComplete(putAll(writer, items(1, 6)));
+
+        assertThat(handled).succeedsWithin(30, TimeUnit.SECONDS).isEqualTo(5L);
+    }
+
+    @Test
+    void onlyWhatAHandlerWaitsForGoesOutOfTurnAndThatInOrder() {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        CompletableFuture<Outcome> shutdown = new CompletableFuture<>();
+        List<CompletableFuture<?>> later = new ArrayList<>();
+        CompletableFuture<Void> first = reader.takeAsync().thenAccept(taken -> {
+            for (int count = 0; count < 4; count++) {
+                later.add(CompletableFuture.anyOf(reader.takeAsync(), shutdown)
+                        .thenAccept(outcome -> handled.add(((Outcome) outcome).seq())));
+            }
+            CompletableFuture.allOf(later.get(3), later.get(1)).join();
+            handled.add(taken.seq());
+        });
+
+        assertAllComplete(putAll(writer, items(1, 6)));
+
+        assertThat(first).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(later.get(2)).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(handled).containsExactly(3L, 5L, 1L, 2L, 4L);
+    }
+
+    @Test
+    void aHandlerThatWaitsForSomethingElseKeepsItsTurn() {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        CompletableFuture<Boolean> ready = new CompletableFuture<>();
+        CompletableFuture<Boolean> elsewhere = ready.thenApply(same -> same);
+        CompletableFuture<Void> first = reader.takeAsync().thenAccept(taken -> {
+            elsewhere.join();
+            handled.add(taken.seq());
+        });
+        CompletableFuture<Outcome> second = reader.takeAsync();
+        CompletableFuture<Void> all = CompletableFuture.allOf(
+                first, second.thenAccept(taken -> handled.add(taken.seq())), ready.runAfterBoth(second, () -> {}));
+
+        assertAllComplete(putAll(writer, items(1, 3)));
+        ready.completeOnTimeout(true, 300, TimeUnit.MILLISECONDS).join();
+
+        assertThat(all).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(handled).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void laterItemsMoveUpWhenATakeIsCancelledThatHasItsItem() {
+        CompletableFuture<Boolean> free = new CompletableFuture<>();
+        CompletableFuture<Boolean> first = reader.takeAsync().thenApply(taken -> free.join());
+        CompletableFuture<Outcome> second = reader.takeAsync();
+        CompletableFuture<Outcome> third = reader.takeAsync();
+        assertAllComplete(putAll(writer, items(1, 5)));
+        assertThat(reader.take().seq()).isEqualTo(4);
+
+        assertThat(second.cancel(false)).isTrue();
+        free.complete(true);
+
+        assertThat(first).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(List.of(third.join().seq(), reader.take().seq())).containsExactly(2L, 3L);
     }
 
     @Test

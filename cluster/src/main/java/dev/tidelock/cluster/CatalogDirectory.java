@@ -13,6 +13,7 @@ import dev.tidelock.cluster.shard.Leaders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,21 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     }
 
     @Override
+    public OptionalInt otherShard(String connector, String port) {
+        Deployment deployment = view.get().deployed(connector);
+        Layout other = deployment == null ? null : deployment.other();
+        if (other == null) {
+            return OptionalInt.empty();
+        }
+        Layout.PortPlace open = other.ports().get(port);
+        if (open != null) {
+            return OptionalInt.of(open.place().shard());
+        }
+        Layout.ClosedPort closed = other.closedPorts().get(port);
+        return closed == null ? OptionalInt.empty() : OptionalInt.of(closed.shard());
+    }
+
+    @Override
     public CompletableFuture<Void> arrival(String connector, String port) {
         return Objects.requireNonNullElseGet(
                 withPort(
@@ -74,6 +90,11 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
         Layout.PortPlace found =
                 deployment == null ? null : deployment.layout().ports().get(port);
         return deployment == null || found == null ? null : work.apply(deployment.layout(), found);
+    }
+
+    @Override
+    public String clusterId() {
+        return view.get().clusterId();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidelock.cluster;
 
 import dev.tidelock.model.Operation;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,19 @@ public interface Directory {
         return null;
     }
 
+    /** While its connector is being changed, the shard that has the port's clients on the other side of the change, if any. */
+    default OptionalInt otherShard(String connector, String port) {
+        return OptionalInt.empty();
+    }
+
     /** Completes, on any thread, once the port is not between two shards. This server may never hear that. */
     default CompletableFuture<Void> arrival(String connector, String port) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Tells this cluster from every other. */
+    default String clusterId() {
+        return "";
     }
 
     /** The names of the deployed connectors. */

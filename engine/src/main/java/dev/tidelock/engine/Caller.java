@@ -12,6 +12,14 @@ public interface Caller {
     /** Ends a {@linkplain Opening#arrivedNanos single request} that did nothing, and needs this generation. Its age left out its way here, so its sender must see that it came after {@code bornNanos}. */
     default void askAgain(long generation, long bornNanos) {}
 
+    /**
+     * Ends a single request that did nothing, and came before this leader first held the generation {@code since}. If
+     * that had begun earlier still, the request may be sent again in {@code generation}, as one that {@linkplain Opening#follows follows} it.
+     */
+    default void maybeSuperseded(long generation, long since, String message) {
+        failed(Problem.SUPERSEDED, message);
+    }
+
     /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */
     void opened(Operation operation, long nextSeq, long done);
 

@@ -13,7 +13,7 @@ import java.util.OptionalLong;
  * @param arrivedNanos for a single request, whose client knows no generation: when it reached the cluster, on the
  *     turns' clock. If its generation is not the name's, it is {@linkplain Caller#askAgain asked for again}, unless it is
  *     older than the name's.
- * @param follows for a single request that resumes, the generation that it is known to be newer than
+ * @param follows for a single request, a generation that it is known to be newer than
  */
 public record Opening(boolean resume, long generation, OptionalLong arrivedNanos, long follows) {
     public static final long ANY_GENERATION = 0;

@@ -12,6 +12,7 @@ import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -27,7 +28,7 @@ class GenerationsTest {
     private static final long OLD = 70;
     private static final long NEW = 50;
 
-    private final ShardState state = CommittedState.empty(1);
+    private ShardState state = CommittedState.empty(1);
     private long term = 1;
     private long nowNanos;
     private Engine engine = state.lead(term, nowNanos);
@@ -202,6 +203,48 @@ class GenerationsTest {
         assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void aCopyThatRanOnKnowsWhatARestartedLeaderDoubts(int laterOnes) throws IOException {
+        long before = nowNanos;
+        open(new Opening(true, NEW)).put(1);
+        assertThat(single(ANY_GENERATION, before).doubted).isEqualTo(ANY_GENERATION);
+        for (int other = 0; other < laterOnes; other++) {
+            new Client("other-" + other, new Opening(true, ANY_GENERATION));
+        }
+        run();
+        long after = nowNanos;
+        ShardState senior = restart();
+
+        assertThat(single(ANY_GENERATION, after).doubted).isEqualTo(NEW);
+        assertThat(senior.heldSince("c", NEW).orElseThrow()).isBetween(before + 1, after);
+        assertThat(senior.heldSince("c", OLD)).isEmpty();
+    }
+
+    @Test
+    void aNewNameGetsPastLostTombstonesIfItFollowsALaterErasure() throws IOException {
+        for (int other = 0; other <= StoredGenerations.TOMBSTONES; other++) {
+            new Client("other-" + other, new Opening(false, ANY_GENERATION)).session.forget();
+        }
+        run();
+        long after = nowNanos;
+        ShardState senior = restart();
+
+        long erasure = single(FIRST_GENERATION, after).doubted;
+
+        assertThat(senior.heldSince("c", erasure).orElseThrow()).isLessThanOrEqualTo(after);
+        var proven = new Opening(false, FIRST_GENERATION, OptionalLong.of(after), erasure);
+        assertThat(open(proven).state).isEqualTo("open");
+
+        Client again = open(new Opening(false, ANY_GENERATION));
+        again.session.forget();
+        for (int other = 0; other < 2 * StoredGenerations.TOMBSTONES; other++) {
+            new Client("later-" + other, new Opening(false, ANY_GENERATION)).session.forget();
+        }
+        run();
+        assertThat(open(proven).state).isEqualTo("SUPERSEDED");
+    }
+
     @Test
     void aFeedEndsWithItsGeneration() {
         engine.open("c", "out", "reader", new Opening(true, OLD), open(new Opening(false, ANY_GENERATION)));
@@ -230,6 +273,17 @@ class GenerationsTest {
         run();
     }
 
+    /** Returns a copy that has not restarted. */
+    private ShardState restart() throws IOException {
+        ShardState senior = state;
+        var snapshot = new ByteArrayOutputStream();
+        senior.snapshot().writeTo(snapshot);
+        state = CommittedState.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        failOver();
+        return senior;
+    }
+
     private void run() {
         for (int millis = 0; millis < 50; millis++) {
             nowNanos += 1_000_000;
@@ -248,6 +302,7 @@ class GenerationsTest {
         String state = "silent";
         long generation;
         long nextSeq;
+        long doubted;
 
         Client(String name, Opening opening) {
             session = engine.open("c", "in", name, opening, this);
@@ -266,6 +321,12 @@ class GenerationsTest {
         @Override
         public void askAgain(long current, long bornNanos) {
             state = "again " + current;
+        }
+
+        @Override
+        public void maybeSuperseded(long current, long since, String message) {
+            doubted = since;
+            Caller.super.maybeSuperseded(current, since, message);
         }
 
         @Override

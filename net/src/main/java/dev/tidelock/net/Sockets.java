@@ -15,6 +15,9 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -27,7 +30,13 @@ public final class Sockets {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     /** The coarsest step in which Linux counts time for TCP. */
-    private static final long JIFFY_MILLIS = 10;
+    public static final long JIFFY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** In Linux's {@code tcp_info}, of which Netty reads only the start. */
+    private static final int BYTES_RECEIVED_AT = 128;
+
+    private static final RawUnixChannelOption TCP_INFO =
+            new RawUnixChannelOption("tidelock.TCP_INFO", 6, 11, BYTES_RECEIVED_AT + Long.BYTES);
 
     private Sockets() {}
 
@@ -50,9 +59,33 @@ public final class Sockets {
         return TimeUnit.MICROSECONDS.toNanos(ask(channel, EpollTcpInfo::rtt));
     }
 
-    /** At least how long ago the connection's latest bytes reached this machine; 0 if the system does not say. */
+    /** Whether the system says when the connection's bytes came. */
+    public static boolean areDated(Channel channel) {
+        return channel instanceof EpollSocketChannel;
+    }
+
+    /** How long ago the connection's latest bytes reached this machine, to a jiffy; 0 if the system does not say. */
     public static long sinceReceivedNanos(Channel channel) {
-        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, ask(channel, EpollTcpInfo::lastDataRecv) - JIFFY_MILLIS));
+        return TimeUnit.MILLISECONDS.toNanos(ask(channel, EpollTcpInfo::lastDataRecv));
+    }
+
+    /** How long ago a connection that has sent nothing yet was made, to a jiffy; 0 if the system does not say. */
+    public static long sinceMadeNanos(Channel channel) {
+        return TimeUnit.MILLISECONDS.toNanos(ask(channel, EpollTcpInfo::lastDataSent));
+    }
+
+    /** How many of the connection's bytes have reached this machine, read or not; 0 if the system does not say. */
+    public static long receivedBytes(Channel channel) {
+        try {
+            ByteBuffer info = channel instanceof EpollSocketChannel socket
+                    ? socket.config().getOption(TCP_INFO)
+                    : null;
+            return info == null
+                    ? 0
+                    : info.clear().order(ByteOrder.nativeOrder()).getLong(BYTES_RECEIVED_AT);
+        } catch (ChannelException closed) {
+            return 0;
+        }
     }
 
     private static long ask(Channel channel, ToLongFunction<EpollTcpInfo> figure) {

@@ -60,6 +60,13 @@ public final class WakingClock {
         return now >= present.caughtUpNanos() ? 0 : now - present.leftNanos();
     }
 
+    /** While it {@linkplain #isCaughtUp is not caught up}, how long ago it woke. */
+    public long awakeNanos() {
+        Period present = period;
+        long now = clockNanos.getAsLong();
+        return now - present.beganNanos() > ABSENCE_NANOS ? 0 : now - (present.caughtUpNanos() - ABSENCE_NANOS);
+    }
+
     /** The listener runs on the loop, and is told how late each tick is. The result removes it. */
     public Runnable onTick(LongConsumer listener) {
         listeners.add(listener);

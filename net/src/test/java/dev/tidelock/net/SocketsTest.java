@@ -34,7 +34,7 @@ class SocketsTest {
                 writer.getOutputStream().write(1);
                 MILLISECONDS.sleep(200);
 
-                long ageNanos = Sockets.sinceReceivedNanos(reader);
+                long ageNanos = Sockets.sinceReceivedNanos(reader) - Sockets.JIFFY_NANOS;
 
                 assertThat(ageNanos).isPositive().isLessThanOrEqualTo(System.nanoTime() - sentNanos);
             }

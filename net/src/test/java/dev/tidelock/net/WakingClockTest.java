@@ -30,6 +30,7 @@ class WakingClockTest {
         clock.tick();
         run(400);
         assertThat(clock.unreadNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(5_200));
+        assertThat(clock.awakeNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(400));
         run(100);
         assertThat(clock.unreadNanos()).isZero();
     }

@@ -85,7 +85,6 @@ final class HttpDrill {
         var routes = new Routes(
                 address.getHostString(),
                 token.gatekeeper(),
-                network.liveness(),
                 Forwarder.toItself(ports, network),
                 admin,
                 metrics,

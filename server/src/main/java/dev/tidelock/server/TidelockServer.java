@@ -108,8 +108,7 @@ public final class TidelockServer implements AutoCloseable {
             var ports = new Ports(member, metrics);
             var relief = new Relief(member, metrics);
             var forwarder = new Forwarder(ports, member, network);
-            var routes = new Routes(
-                    config.advertisedHost(), gatekeeper, network.liveness(), forwarder, admin, metrics, health);
+            var routes = new Routes(config.advertisedHost(), gatekeeper, forwarder, admin, metrics, health);
             listeners.register(listen(
                     config.listen(),
                     () -> GrpcServer.start(

@@ -2,10 +2,20 @@ package dev.tidelock.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
+import dev.tidelock.net.Sockets;
 import dev.tidelock.server.Http.Answer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -185,6 +195,32 @@ class ForwardingTest {
     }
 
     @Test
+    void aRequestThatComesTogetherWithItsCloseIsNeverSent() throws Exception {
+        assumeTrue(Epoll.isAvailable());
+        EventLoopGroup threads = Sockets.newThreads(Thread.ofPlatform().factory());
+        try {
+            URI address = URI.create(entry.self().http());
+            Channel corked = new Bootstrap()
+                    .group(threads)
+                    .channel(Sockets.dialling())
+                    .option(EpollChannelOption.TCP_CORK, true)
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .connect(address.getHost(), address.getPort())
+                    .sync()
+                    .channel();
+            long corkedNanos = System.nanoTime();
+            corked.writeAndFlush(Unpooled.copiedBuffer(Http.rawPost("put", PUT), US_ASCII))
+                    .addListener(ChannelFutureListener.CLOSE);
+            corked.closeFuture().sync();
+            assumeTrue(System.nanoTime() - corkedNanos < TimeUnit.MILLISECONDS.toNanos(150), "a cork holds for 200 ms");
+        } finally {
+            threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+
+        assertThat(leader.shard.heard.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
     void aGenerationThatALeaderNamesServesTheNextRequest() throws Exception {
         var _ = putAtLeader();
         leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
@@ -225,6 +261,18 @@ class ForwardingTest {
     }
 
     @Test
+    void norOneThatIsNewerByNextToNothing() throws Exception {
+        for (int trial = 0; trial < 20; trial++) {
+            CompletableFuture<Answer> answer = http.postLater("put", PUT.replace("'c'", "'c" + trial + "'"));
+            awaitHeard("put 1 7");
+
+            leader.shard.answer(caller -> caller.askAgain(70, JUST_NOW));
+
+            assertThat(answer.join().field("reason")).contains("has resumed");
+        }
+    }
+
+    @Test
     void aRequestThatShowedAnOutdatedGenerationJoinsOneThatIsOlderThanItself() throws Exception {
         var _ = putAtLeader();
         leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
@@ -236,6 +284,27 @@ class ForwardingTest {
 
         expectPut(successor);
         assertThat(successor.shard.lastOpening.generation()).isEqualTo(50);
+    }
+
+    @Test
+    void aCopyThatHeldTheGenerationFirstOverrulesALeaderThatHasJustStarted() throws Exception {
+        entry.generationAgeNanos = TimeUnit.DAYS.toNanos(1);
+        var _ = putAtLeader();
+
+        leader.shard.answer(caller -> caller.maybeSuperseded(70, 70, "resumed"));
+
+        expectPut(leader);
+        assertThat(leader.shard.lastOpening.generation()).isEqualTo(70);
+    }
+
+    @Test
+    void aRequestThatIsOlderThanTheGenerationAtEveryCopyStaysOut() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+
+        leader.shard.answer(caller -> caller.maybeSuperseded(70, 70, "resumed"));
+
+        assertThat(answer.join().field("outcome")).isEqualTo("unknown");
+        assertThat(leader.shard.heard).isEmpty();
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Reading;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +38,9 @@ final class StubMember implements Member, Directory {
 
     final StubShard shard = new StubShard();
     final CompletableFuture<Boolean> doubted = new CompletableFuture<>();
+    /** For how long its copy says that it has held any generation. */
+    volatile long generationAgeNanos;
+
     volatile boolean catalogAnswers = true;
     volatile @Nullable StubMember believedLeader = this;
 
@@ -94,7 +99,15 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
+    public LocalCopy copy(int id) {
+        return Reflection.newProxy(LocalCopy.class, (_, _, _) -> OptionalLong.of(generationAgeNanos));
+    }
+
+    @Override
     public Service service(String name, Service.Handler answers) {
+        if (name.equals("generations")) {
+            return (_, request, _) -> answers.handle(self.id(), request);
+        }
         handler.complete(answers);
         return (_, request, _) ->
                 Objects.requireNonNull(believedLeader).handler.join().handle(self.id(), request);

@@ -22,9 +22,11 @@ import dev.tidelock.treo.syntax.TreoParser.RelationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -183,21 +185,35 @@ final class RuleSolver {
 
     /** In {@code b = $m'}, with nothing else to define either, the equation is the output's, and the cell has none. */
     private void keepCellsThatAreOnlyRead() {
-        List<EquationContext> equations = conjuncts.stream()
-                .filter(RuleSolver::isEquality)
-                .map(conjunct -> (EquationContext) conjunct.fact())
-                .toList();
-        for (EquationContext equation : equations) {
-            automaton.budget.spend(equations.size(), rule);
-            if (bare(equation.item(1)) instanceof CellContext cell
-                    && isUnknown(cell)
-                    && isUnknown(bare(equation.item(0)))
-                    && equations.stream()
-                            .noneMatch(other -> bare(other.item(0)).getText().equals(cell.getText()))) {
-                updates.put(index(cell), new Term.Memory(index(cell)));
-                defineUnknowns();
+        for (List<CellContext> read = cellsOnlyRead(); !read.isEmpty(); read = cellsOnlyRead()) {
+            read.forEach(cell -> updates.put(index(cell), new Term.Memory(index(cell))));
+            defineUnknowns();
+        }
+    }
+
+    /** All at once, so that the equations' order does not matter. One that a computation may yet define comes last. */
+    private List<CellContext> cellsOnlyRead() {
+        automaton.budget.spend(conjuncts.size(), rule);
+        Set<String> onLeft = new HashSet<>();
+        Set<String> computed = new HashSet<>();
+        List<CellContext> read = new ArrayList<>();
+        for (Conjunct conjunct : conjuncts) {
+            if (conjunct.fact() instanceof EquationContext equation && isEquality(conjunct)) {
+                ItemContext left = bare(equation.item(0));
+                onLeft.add(left.getText());
+                if (bare(equation.item(1)) instanceof CellContext cell && isUnknown(cell)) {
+                    if (isUnknown(left)) {
+                        read.add(cell);
+                    } else {
+                        computed.add(cell.getText());
+                    }
+                }
             }
         }
+        read.removeIf(cell -> onLeft.contains(cell.getText()));
+        List<CellContext> plain =
+                read.stream().filter(cell -> !computed.contains(cell.getText())).toList();
+        return plain.isEmpty() ? read : plain;
     }
 
     private boolean defines(EquationContext equation) {

@@ -57,6 +57,12 @@ class RuleSolverTest {
     }
 
     @Test
+    void soDoTwoSuchCellsInEitherOrder() {
+        assertThat(only("{a, b} b = $m', b = $n'")).isEqualTo(only("{a, b} b = $m, b = $n"));
+        assertThat(only("{a, b} b = $n', b = $m'")).isEqualTo(only("{a, b} b = $n, b = $m"));
+    }
+
+    @Test
     void aSecondEquationForAnOutputIsAGuard() {
         assertThat(only("{a, b} b = a, b = k").guards())
                 .containsExactly(new Guard.Equal(A, new Term.Constant(Value.json("7"))));

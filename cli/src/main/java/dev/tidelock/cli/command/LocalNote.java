@@ -11,20 +11,27 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 
-/** A small file in the user's state folder, in which one run of a command leaves word for the next. */
+/** A small file in the user's state folder, in which one run of a command leaves word for the next at the same cluster. */
 final class LocalNote {
     private final Path folder;
     private final Path file;
 
-    LocalNote(String kind, String... subject) {
-        this(stateFolder().resolve("tidelock/" + kind), subject);
+    /** Where release 0.2.0 would have left it, for any cluster. */
+    private final Path unnamed;
+
+    LocalNote(String kind, String cluster, String... subject) {
+        this(stateFolder().resolve("tidelock/" + kind), cluster, subject);
     }
 
-    LocalNote(Path folder, String... subject) {
+    LocalNote(Path folder, String cluster, String... subject) {
         this.folder = folder;
-        file = folder.resolve(Hashing.sha256()
-                .hashString(String.join("\n", subject), StandardCharsets.UTF_8)
-                .toString());
+        String about = String.join("\n", subject);
+        file = folder.resolve(hash(cluster + "\n\n" + about));
+        unnamed = folder.resolve(hash(about));
+    }
+
+    private static String hash(String text) {
+        return Hashing.sha256().hashString(text, StandardCharsets.UTF_8).toString();
     }
 
     private static Path stateFolder() {
@@ -38,7 +45,8 @@ final class LocalNote {
     }
 
     List<String> read() throws IOException {
-        return Files.isRegularFile(file) ? Files.readAllLines(file) : List.of();
+        Path found = Files.isRegularFile(file) ? file : unnamed;
+        return Files.isRegularFile(found) ? Files.readAllLines(found) : List.of();
     }
 
     void write(Iterable<String> lines) throws IOException {
@@ -48,6 +56,8 @@ final class LocalNote {
     }
 
     void delete() throws IOException {
-        Files.deleteIfExists(file);
+        if (!Files.deleteIfExists(file)) {
+            Files.deleteIfExists(unnamed);
+        }
     }
 }

@@ -50,7 +50,7 @@ final class NumberedInput {
         nextSeq = firstSeq;
         done = new Mark(writer.doneAtOpen(), digestAtMark);
         marks.add(new Mark(firstSeq - 1, digestAtMark));
-        notes = new LocalNote("puts", writer.port(), writer.client(), Long.toString(firstSeq));
+        notes = new LocalNote("puts", writer.clusterId(), writer.port(), writer.client(), Long.toString(firstSeq));
     }
 
     static String otherInput(PortWriter writer) {

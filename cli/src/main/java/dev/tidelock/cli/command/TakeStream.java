@@ -203,9 +203,8 @@ final class TakeStream {
     /** Returns false if the name's next run may write some lines again. */
     private boolean noteWhatIsWritten() {
         Throwable failure = events.closeFailure();
-        // Closing a throwaway name reports nothing, and only the printed command goes on with it.
-        boolean goesOn = options.client == null && (unwritten > 0 || setback instanceof Events.Unknown);
-        boolean saved = failure == null && (!goesOn || events.isDoneSaved());
+        // Closing a throwaway name reports nothing.
+        boolean saved = failure == null && (options.client != null || events.isDoneSaved());
         try {
             if (writtenItems != null) {
                 writtenItems.conclude(saved);

@@ -41,14 +41,17 @@ final class WrittenItems {
     private final Queue<Key> latest = EvictingQueue.create(2 * SessionOptions.MAX_WINDOW);
 
     WrittenItems(PortReader reader) {
-        this(new LocalNote("takes", reader.port(), reader.client()), reader.nextSeqAtOpen(), reader.doneAtOpen());
+        this(
+                new LocalNote("takes", reader.clusterId(), reader.port(), reader.client()),
+                reader.nextSeqAtOpen(),
+                reader.doneAtOpen());
     }
 
     WrittenItems(LocalNote note, long nextSeq, long done) {
         this.note = note;
         try {
             earlier = new HashSet<>(note.read());
-            // A cluster that is made anew gives the same steps again, but has not settled those numbers yet.
+            // A cluster that is put back gives the same steps again, but has not settled those numbers yet.
             if (earlier.stream().anyMatch(key -> seq(key) >= nextSeq)) {
                 earlier.clear();
                 note.delete();

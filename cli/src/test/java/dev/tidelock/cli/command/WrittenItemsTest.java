@@ -36,7 +36,16 @@ class WrittenItemsTest {
                 .isFalse();
     }
 
+    @Test
+    void aRunAtAnotherClusterNeitherUsesTheNoteNorErasesIt() throws IOException {
+        var staging = new LocalNote(folder, "staging", "q/out", "billing");
+        assertThat(new WrittenItems(staging, 2, 0).wasWrittenEarlier(FIRST)).isFalse();
+        new WrittenItems(staging, 1, 0).conclude(true);
+
+        assertThat(runAt(2).wasWrittenEarlier(FIRST)).isTrue();
+    }
+
     private WrittenItems runAt(long nextSeq) {
-        return new WrittenItems(new LocalNote(folder, "q/out", "billing"), nextSeq, 0);
+        return new WrittenItems(new LocalNote(folder, "live", "q/out", "billing"), nextSeq, 0);
     }
 }

@@ -8,6 +8,8 @@ import dev.tidelock.client.Tidelock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,31 @@ class StoppedTakesTest {
         String advice = complaint.substring(complaint.indexOf("collect unnamed/out"));
         Object[] words = advice.lines().findFirst().orElseThrow().split(" ", -1);
         assertThat(cli.ok(words).lines()).noneMatch(written::contains);
+    }
+
+    @Test
+    void anOutageJustBeforeItEndsWithoutAName() throws IOException, InterruptedException {
+        List<String> items = IntStream.range(0, 39)
+                .mapToObj(number -> "[" + number + ",\"" + "x".repeat(30_000) + "\"]")
+                .toList();
+        cli.ok("deploy", "examples/queue.treo", "--name", "ending");
+        cli.pipe(String.join("\n", items), "put", "ending/in").exits(0);
+        Process take = cli.launch("take", "ending/out", "--count", items.size(), "--timeout", "30s");
+        List<String> written = new ArrayList<>();
+        try (var lines = take.inputReader(UTF_8)) {
+            lines.lines().limit(28).forEach(written::add);
+            cluster.killAll();
+            lines.lines().forEach(written::add);
+        }
+        take.waitFor();
+        cluster.restart();
+
+        Matcher name = Pattern.compile("\"client\":\"([^\"]+)")
+                .matcher(cli.ok("inspect", "ending", "--json").out());
+        assertThat(name.find()).isTrue();
+        assertThat(cli.ok("collect", "ending/out", "--client", name.group(1), "--erase")
+                        .lines())
+                .noneMatch(written::contains);
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -113,13 +114,22 @@ final class ShardMachine implements StateMachine {
         return new Holdings(current().parts(), new HashMap<>(fences));
     }
 
+    synchronized OptionalLong heldSince(String connector, long generation) {
+        return current().heldSince(connector, generation);
+    }
+
     @Override
-    public synchronized void apply(ByteBuffer record) {
+    public void apply(ByteBuffer record) {
+        apply(record, EngineHost.nowNanos());
+    }
+
+    @Override
+    public synchronized void apply(ByteBuffer record, long heldSinceNanos) {
         long total = appliedBytes + record.remaining();
         appliedBytes = total;
         byte kind = record.get();
         switch (kind) {
-            case ENGINE_RECORD -> applyEngineRecord(record);
+            case ENGINE_RECORD -> applyEngineRecord(record, heldSinceNanos);
             case FENCE_RECORD -> {
                 long stamp = record.getLong();
                 fences.put(StandardCharsets.UTF_8.decode(record).toString(), stamp);
@@ -217,14 +227,14 @@ final class ShardMachine implements StateMachine {
     }
 
     @SuppressWarnings("ReferenceEquality") // The very array that this copy appended.
-    private void applyEngineRecord(ByteBuffer record) {
+    private void applyEngineRecord(ByteBuffer record, long heldSinceNanos) {
         Turn own = ownTurns.poll();
         if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {
-            postpone(record.remaining(), () -> state.applyOwn(own));
+            postpone(record.remaining(), heldSinceNanos, () -> state.applyOwn(own));
         } else {
             ByteString bytes = UnsafeByteOperations.unsafeWrap(
                     record.array(), record.arrayOffset() + record.position(), record.remaining());
-            postpone(bytes.size(), () -> state.apply(bytes));
+            postpone(bytes.size(), heldSinceNanos, () -> state.apply(bytes));
         }
         if (ordered) {
             ordered = false;
@@ -232,11 +242,10 @@ final class ShardMachine implements StateMachine {
         }
     }
 
-    private void postpone(long heldBytes, Runnable apply) {
-        long committedNanos = EngineHost.nowNanos();
+    private void postpone(long heldBytes, long heldSinceNanos, Runnable apply) {
         backlog.add(heldBytes, () -> {
             apply.run();
-            state.date(committedNanos);
+            state.date(heldSinceNanos);
         });
     }
 }

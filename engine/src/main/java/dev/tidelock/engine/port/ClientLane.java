@@ -268,7 +268,7 @@ public final class ClientLane extends Lane {
             drop(request.seq);
             refresh();
             forgetIfBlank();
-        } else if (waiting.raiseLimit()) {
+        } else if (waiting.reviewLimit(request)) {
             refresh();
         }
         if (durable != null) {

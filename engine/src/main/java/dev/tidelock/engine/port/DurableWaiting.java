@@ -198,7 +198,7 @@ final class DurableWaiting {
     /** What the log should have of the request. Null if it is cancelled or nobody asks for it, though a round may hold it. */
     private Effect.@Nullable Terms terms(long seq) {
         Request request = lane.waiting.get(seq);
-        if (request == null || request.sessions().isEmpty() || request.cancelledBy != null) {
+        if (request == null || request.sessions().isEmpty() || request.isCancelled()) {
             return null;
         }
         PortSession last = request.sessions().getLast();

@@ -30,12 +30,16 @@ final class Generations {
     /** By when every generation had begun that went with its tombstone. */
     private long lostNanos;
 
+    /** An erasure that came after all of those, if one is known. */
+    private long lostBefore;
+
     Generations(PortEnd port) {
         this.port = port;
         this.context = port.region.context;
         this.stored = port.store.generations();
         Effect.Tombstone witness = stored.erasureAfterDisplaced();
         lostNanos = witness == null ? Long.MIN_VALUE : began(witness);
+        lostBefore = witness == null ? ANY_GENERATION : witness.generation();
         port.region.part.account.countTombstones(stored.tombstones());
     }
 
@@ -50,15 +54,20 @@ final class Generations {
                 : port.existingLane(client) == null ? lostNanos : Long.MIN_VALUE;
         boolean vouched =
                 shown == current || (opening.resume() && (current == FIRST_GENERATION || opening.follows() == current));
+        long since = current == FIRST_GENERATION ? lostBefore : current;
         boolean stale;
         if (current == FIRST_GENERATION) {
-            stale = arrivedNanos < bornNanos;
+            stale = arrivedNanos < bornNanos && (since == ANY_GENERATION || opening.follows() != since);
         } else if (vouched) {
             stale = false;
         } else if (single) {
             stale = arrivedNanos < bornNanos;
         } else {
             stale = !opening.resume() && shown != ANY_GENERATION;
+        }
+        if (stale && single && since != ANY_GENERATION && !context.births.isOwn(since)) {
+            session.endWith(caller -> caller.maybeSuperseded(current, since, reason(current)));
+            return false;
         }
         if (stale || (opening.resume() && shown != ANY_GENERATION && stored.tombstone(key(client, shown)) != null)) {
             boolean erased = current < 0 && !single;
@@ -120,6 +129,7 @@ final class Generations {
         if (replaced > FIRST_GENERATION) {
             bury(key(client, replaced), FIRST_GENERATION);
         }
+        context.births.noteOwn(generation);
         set(lane, generation);
     }
 
@@ -137,6 +147,7 @@ final class Generations {
             Effect.Tombstone oldest = stored.oldestTombstone();
             if (oldest.generation() != FIRST_GENERATION && !stored.isOfLedger(oldest.generation())) {
                 lostNanos = Math.max(lostNanos, began(oldest));
+                lostBefore = ANY_GENERATION;
             }
             if (before < StoredGenerations.TOMBSTONES) {
                 part.write(new Effect.Tombstone(port.store.index(), 0, StoredGenerations.PUSH_OUT));

@@ -217,10 +217,14 @@ public final class PortSession implements Session {
     }
 
     public void fail(Problem problem, String message) {
+        endWith(listener -> listener.failed(problem, message));
+    }
+
+    void endWith(Consumer<Caller> lastWord) {
         end();
         tell(listener -> {
             caller = null;
-            listener.failed(problem, message);
+            lastWord.accept(listener);
         });
     }
 

@@ -38,9 +38,8 @@ final class Request {
 
     Expiry expiry = Expiry.CANCELLED;
 
-    /** The last to ask, if it has asked only for a refusal. */
-    @Nullable
-    PortSession cancelledBy;
+    /** Those of its sessions that have asked only for a refusal. */
+    private List<PortSession> cancellers = List.of();
 
     /** In the order in which they asked. */
     private List<PortSession> sessions = List.of();
@@ -78,7 +77,6 @@ final class Request {
     /** The session becomes the last to have asked, and the time starts afresh. */
     void add(PortSession session) {
         expired = false;
-        cancelledBy = null;
         if (sessions.contains(session)) {
             removeIf(session::equals);
         }
@@ -88,6 +86,17 @@ final class Request {
             sessions = new ArrayList<>(sessions);
             sessions.add(session);
         }
+    }
+
+    /** The session has just been added. */
+    void cancel(PortSession session) {
+        cancellers = new ArrayList<>(cancellers);
+        cancellers.add(session);
+    }
+
+    /** Whether the last to ask, of those that still do, wants only a refusal. */
+    boolean isCancelled() {
+        return !cancellers.isEmpty() && cancellers.contains(sessions.getLast());
     }
 
     /** The timer is cancelled when the session stops waiting, or it would keep the session and its caller alive. */
@@ -125,8 +134,8 @@ final class Request {
 
     void removeIf(Predicate<PortSession> gone) {
         sessions = sessions.stream().filter(gone.negate()).toList();
-        if (cancelledBy != null && gone.test(cancelledBy)) {
-            cancelledBy = null;
+        if (!cancellers.isEmpty()) {
+            cancellers = cancellers.stream().filter(gone.negate()).toList();
         }
         for (int index = timeouts.size() - 1; index >= 0; index--) {
             if (gone.test(timeouts.get(index).session())) {
@@ -139,7 +148,7 @@ final class Request {
         timeouts.forEach(timeout -> timeout.timer().cancel());
         timeouts = List.of();
         sessions = List.of();
-        cancelledBy = null;
+        cancellers = List.of();
         value = null;
     }
 }

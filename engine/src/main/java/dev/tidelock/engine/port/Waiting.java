@@ -110,15 +110,24 @@ public final class Waiting {
 
     /** The session, which has just asked, wants only a refusal. */
     void cancel(PortSession session, long seq) {
-        own(seq).cancelledBy = session;
+        own(seq).cancel(session);
         limit = Math.min(limit, seq);
     }
 
+    /** A session has stopped asking for the request. Returns whether that changes what may be offered. */
+    boolean reviewLimit(Request request) {
+        if (request.isCancelled() && request.seq < limit) {
+            limit = request.seq;
+            return true;
+        }
+        return raiseLimit();
+    }
+
     /** Returns whether more may be offered, as the session that cancelled a request no longer asks for it. */
-    boolean raiseLimit() {
+    private boolean raiseLimit() {
         long before = limit;
         limit = Math.max(limit, requests.start());
-        while (limit < gap && requests.at(limit).cancelledBy == null) {
+        while (limit < gap && !requests.at(limit).isCancelled()) {
             limit++;
         }
         return limit > before;

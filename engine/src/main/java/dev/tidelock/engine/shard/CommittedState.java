@@ -18,6 +18,7 @@ import dev.tidelock.model.Part;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A copy's committed state. */
@@ -62,6 +63,16 @@ public final class CommittedState implements ShardState {
     @Override
     public void date(long nanos) {
         store.births().date(nanos);
+    }
+
+    @Override
+    public OptionalLong heldSince(String connector, long generation) {
+        boolean held = store.births().isAmongLatest(generation)
+                || store.parts().stream()
+                        .filter(part -> part.part().connector().equals(connector))
+                        .flatMap(part -> part.ends().stream())
+                        .anyMatch(end -> end.generations().holds(generation));
+        return held ? store.births().dateOf(generation) : OptionalLong.empty();
     }
 
     @Override

@@ -1,9 +1,12 @@
 package dev.tidelock.engine.store;
 
 import dev.tidelock.engine.Opening;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * By when each generation of a shard's clients had surely begun: when this copy first held it, on this server's clock. So
@@ -17,6 +20,8 @@ public final class Births {
 
     private final SequencedMap<Long, Long> latest = new LinkedHashMap<>(0);
 
+    private final Set<Long> own = new HashSet<>(0);
+
     /** Stands for all that are no longer among the latest. */
     private long earlierNanos = Long.MIN_VALUE;
 
@@ -24,6 +29,26 @@ public final class Births {
 
     public long of(long generation) {
         return latest.getOrDefault(generation, earlierNanos);
+    }
+
+    /** Of a generation that this copy has held. */
+    public OptionalLong dateOf(long generation) {
+        long nanos = of(generation);
+        return nanos == UNDATED || nanos == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(nanos);
+    }
+
+    public boolean isAmongLatest(long generation) {
+        return latest.containsKey(generation);
+    }
+
+    /** This leader begins the generation, so no other copy can have held it sooner. */
+    public void noteOwn(long generation) {
+        note(generation);
+        own.add(generation);
+    }
+
+    public boolean isOwn(long generation) {
+        return own.contains(generation);
     }
 
     /** All that this copy holds had begun by this time. */
@@ -45,7 +70,9 @@ public final class Births {
         if (generation != Opening.FIRST_GENERATION && latest.putIfAbsent(generation, UNDATED) == null) {
             dated = false;
             if (latest.size() > KEPT) {
-                earlierNanos = latest.pollFirstEntry().getValue();
+                Map.Entry<Long, Long> oldest = latest.pollFirstEntry();
+                own.remove(oldest.getKey());
+                earlierNanos = Math.max(earlierNanos, oldest.getValue());
             }
         }
     }

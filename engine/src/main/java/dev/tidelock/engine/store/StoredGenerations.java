@@ -32,6 +32,11 @@ public final class StoredGenerations {
         return ofLedgers.contains(generation);
     }
 
+    public boolean holds(long generation) {
+        return isOfLedger(generation)
+                || tombstones.stream().anyMatch(tombstone -> tombstone.generation() == generation);
+    }
+
     public Effect.@Nullable Tombstone tombstone(long key) {
         for (Effect.Tombstone tombstone : tombstones) {
             if (tombstone.key() == key) {

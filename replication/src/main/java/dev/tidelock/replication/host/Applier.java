@@ -41,6 +41,7 @@ final class Applier {
     private final Raft raft;
     private final StateMachine machine;
     private final Snapshots snapshots;
+    private final Appends appends;
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private long deliveredIndex;
     private long servingTerm;
@@ -57,6 +58,7 @@ final class Applier {
         this.snapshots = snapshots;
         raft = run.raft;
         machine = run.setting.machine;
+        appends = new Appends(raft::holds);
     }
 
     /** The term in which the state machine has been told that it leads, or 0. */
@@ -86,6 +88,7 @@ final class Applier {
     }
 
     void advance() {
+        appends.note(raft.lastPosition(), run.nowNanos());
         if (servingTerm > 0) {
             deliverOwn();
         }
@@ -145,9 +148,10 @@ final class Applier {
     private void deliver(Entry entry, @Nullable Proposal proposal) {
         deliveredIndex = entry.index();
         snapshots.count(entry);
+        long heldSinceNanos = appends.heldSinceNanos(entry.index(), run.nowNanos());
         run.onMachineStrand(() -> {
             if (!entry.membership() && entry.payload().hasRemaining()) {
-                machine.apply(entry.payload().duplicate());
+                machine.apply(entry.payload().duplicate(), heldSinceNanos);
             }
             appliedIndex = entry.index();
             if (proposal != null) {

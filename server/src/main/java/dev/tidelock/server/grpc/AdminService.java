@@ -11,6 +11,7 @@ import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Network;
+import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.Pass;
 import io.grpc.Context;
@@ -25,19 +26,23 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import java.util.function.Supplier;
 import org.apache.commons.lang3.StringUtils;
 
 /** {@code Admin} over gRPC. As its own interceptor, it checks the token before any request is read. */
 final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     private static final Context.Key<Pass> PASS = Context.key("pass");
+    private static final Context.Key<Supplier<Receipt>> RECEIPT = Context.key("receipt");
     // A description travels percent-encoded in a header, and clients accept 8 KiB of headers.
     private static final int MESSAGE_LENGTH = 2000;
 
     private final AdminApi admin;
     private final Gatekeeper gatekeeper;
     private final Network network;
+    private final Receipts receipts;
 
-    AdminService(AdminApi admin, Gatekeeper gatekeeper, Network network) {
+    AdminService(AdminApi admin, Gatekeeper gatekeeper, Network network, Receipts receipts) {
+        this.receipts = receipts;
         this.admin = admin;
         this.gatekeeper = gatekeeper;
         this.network = network;
@@ -60,7 +65,8 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         try {
             Pass pass = gatekeeper.admit(headers.get(GrpcServer.AUTHORIZATION));
-            return Contexts.interceptCall(Context.current().withValue(PASS, pass), call, headers, next);
+            return Contexts.interceptCall(
+                    Context.current().withValues(PASS, pass, RECEIPT, receipts.of(call)), call, headers, next);
         } catch (ApiException e) {
             call.close(status(e), new Metadata());
             return new ServerCall.Listener<>() {};
@@ -78,7 +84,7 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
                         request.getJsonBytes(),
                         PASS.get(),
                         request.getId(),
-                        network.liveness().receipt(0))
+                        RECEIPT.get().get())
                 .whenCompleteAsync(
                         (json, thrown) -> {
                             seat.leave();

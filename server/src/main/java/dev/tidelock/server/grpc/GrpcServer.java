@@ -94,13 +94,14 @@ public final class GrpcServer implements Closeable {
                             return stream;
                         })
                 .build();
-        var adminService = new AdminService(admin, gatekeeper, network);
+        var receipts = new Receipts(network.liveness());
+        var adminService = new AdminService(admin, gatekeeper, network, receipts);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
                 .bossEventLoopGroup(network.threads())
                 .workerEventLoopGroup(network.threads())
                 .channelFactory(() -> {
                     ServerChannel listening = Sockets.LISTENERS.newChannel();
-                    listening.pipeline().addLast(network.connections(), roundTrips, buffers);
+                    listening.pipeline().addLast(network.connections(), roundTrips, buffers, receipts);
                     return listening;
                 })
                 .directExecutor()

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Receipt;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -11,24 +12,28 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One request as it arrives. Once it is turned down it can be answered at once, and the rest of its body is dropped. */
 final class Arrival {
     private final BodyBudget.Body room;
+    private final Supplier<Receipt> dating;
+    private Receipt receipt = Receipt.now();
     private Endpoint endpoint;
     private ByteString body = ByteString.EMPTY;
     private boolean complete;
     private boolean malformed;
 
     /** {@code onShed} is run on {@code thread} if the request is turned down to make room for another. */
-    Arrival(HttpRequest head, long inSocketNanos, Routes routes, EventExecutor thread, Runnable onShed) {
+    Arrival(HttpRequest head, Supplier<Receipt> dating, Routes routes, EventExecutor thread, Runnable onShed) {
+        this.dating = dating;
         room = routes.budget.body(() -> thread.execute(() -> {
             endpoint = turnDown(shortage());
             onShed.run();
         }));
         try {
             requireWellFormed(head);
-            endpoint = routes.find(head, inSocketNanos);
+            endpoint = routes.find(head);
             requireAtMost(HttpUtil.getContentLength(head, 0L));
         } catch (RuntimeException e) {
             endpoint = turnDown(e);
@@ -47,7 +52,10 @@ final class Arrival {
                 throw shortage();
             }
             body = body.concat(ByteString.copyFrom(piece.content().nioBuffer()));
-            complete = piece instanceof LastHttpContent;
+            if (piece instanceof LastHttpContent) {
+                complete = true;
+                receipt = dating.get();
+            }
         } catch (ApiException e) {
             endpoint = turnDown(e);
         }
@@ -67,7 +75,7 @@ final class Arrival {
             if (!room.tryKeep()) {
                 throw shortage();
             }
-            return endpoint.handler().answer(body, asker);
+            return endpoint.handler().answer(body, receipt, asker);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -1,12 +1,12 @@
 package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Connections;
+import dev.tidelock.server.api.Intake;
 import dev.tidelock.server.metrics.Metrics;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -45,6 +45,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             + " require-trusted-types-for 'script'";
 
     private final Connections connections;
+    private final Intake intake;
     private final Routes routes;
     private final Asker asker;
     private final AdminApi admin;
@@ -56,8 +57,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable TraceFeed feed;
     private boolean probing;
 
-    HttpConnection(Connections connections, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
+    HttpConnection(
+            Connections connections, Intake intake, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
         this.connections = connections;
+        this.intake = intake;
         this.routes = routes;
         this.asker = asker;
         this.admin = admin;
@@ -72,21 +75,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest head) {
-            long inSocketNanos = Sockets.sinceReceivedNanos(context.channel());
-            arriving = new Arrival(head, inSocketNanos, routes, asker.thread(), () -> answerNext(context));
+            arriving = new Arrival(head, intake.begin(), routes, asker.thread(), () -> answerNext(context));
             arrivals.add(arriving);
             connections.setIdle(context.channel(), false);
         }
         if (part instanceof HttpContent piece && arriving != null) {
             arriving.add(piece);
         }
-        answerNext(context);
+        regulateReading(context);
+    }
+
+    /** A request that the network held may come together with its close, which is then read first. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        context.executor().execute(() -> answerNext(context));
+        context.fireChannelReadComplete();
+    }
+
+    /** Reading goes on while a request waits, since that is how a closed connection is noticed. */
+    private void regulateReading(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(arrivals.size() < PIPELINED_REQUESTS);
+        probeWhileNotReading(context);
     }
 
     private void answerNext(ChannelHandlerContext context) {
-        // Reading goes on while a request waits, since that is how a closed connection is noticed.
-        context.channel().config().setAutoRead(arrivals.size() < PIPELINED_REQUESTS);
-        probeWhileNotReading(context);
+        regulateReading(context);
         Arrival next = arrivals.peek();
         if (answering != null
                 || next == null

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -33,6 +34,10 @@ final class PortRoutes {
 
     private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
     private static final long KEPT_PER_PAGE = 20;
+
+    /** A request seems older than it is by its server's distance from the leader, and by the kernel's coarse clock. */
+    private static final long DOUBT_MILLIS = 30;
+
     private static final Map<String, Method> METHODS = Map.of(
             "put", new Method(Call::put, "seq", "done", "value", "valueBase64"),
             "take", new Method(Call::take, "seq", "done"),
@@ -112,14 +117,23 @@ final class PortRoutes {
         }
 
         CompletableFuture<Reply> forget() {
-            return Cancellable.recover(
+            return aged(Cancellable.recover(
                     Cancellable.map(carry(request(false).setForget(true)), _ -> forgotten()),
                     Failure.FORGOTTEN,
-                    _ -> forgotten());
+                    _ -> forgotten()));
         }
 
         CompletableFuture<Reply> resume() {
-            return Cancellable.compose(carry(request(true)), response -> later().page(response.getOpened()));
+            return Cancellable.compose(aged(carry(request(true))), response -> later().page(response.getOpened()));
+        }
+
+        /** Lets a new generation grow older than any doubt about the age of the client's next request. */
+        private <T> CompletableFuture<T> aged(CompletableFuture<T> begun) {
+            return Cancellable.compose(begun, result -> {
+                var later = new CompletableFuture<T>();
+                var _ = asker.thread().schedule(() -> later.complete(result), DOUBT_MILLIS, TimeUnit.MILLISECONDS);
+                return later;
+            });
         }
 
         /** A `done` may take some of the page away before it is read. Then all is read again. */

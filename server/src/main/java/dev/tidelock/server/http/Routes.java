@@ -9,8 +9,6 @@ import dev.tidelock.server.admin.AdminJson;
 import dev.tidelock.server.api.AnswerBudget;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.Liveness;
-import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.Gatekeeper;
@@ -24,7 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,22 +40,19 @@ public final class Routes {
 
     private final Map<String, Route> routes = new HashMap<>();
     private final Gatekeeper gatekeeper;
-    private final Liveness liveness;
     private final @Nullable BrowserGuard guard;
 
-    private record Route(Set<HttpMethod> methods, BiFunction<HttpRequest, Receipt, Endpoint> endpoint) {}
+    private record Route(Set<HttpMethod> methods, Function<HttpRequest, Endpoint> endpoint) {}
 
     /** {@code host} is the name that the server gives its clients. */
     public Routes(
             String host,
             Gatekeeper gatekeeper,
-            Liveness liveness,
             Forwarder forwarder,
             AdminApi admin,
             Metrics metrics,
             Supplier<Health> health) {
         this.gatekeeper = gatekeeper;
-        this.liveness = liveness;
         guard = gatekeeper.equals(Gatekeeper.OPEN) ? new BrowserGuard(host) : null;
 
         for (String path : ConsoleFiles.paths()) {
@@ -71,9 +66,9 @@ public final class Routes {
         guarded(
                 "/metrics",
                 READ,
-                (_, _) -> new Endpoint(
+                _ -> new Endpoint(
                         0,
-                        (_, _) -> CompletableFuture.supplyAsync(
+                        (_, _, _) -> CompletableFuture.supplyAsync(
                                 () -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape()),
                                 Thread::startVirtualThread)));
 
@@ -82,33 +77,31 @@ public final class Routes {
             guarded(
                     "/v1/" + name,
                     POST,
-                    (pass, receipt) -> acting(
+                    pass -> acting(
                             PortRoutes.BODY_BYTES,
-                            receipt,
-                            (body, asker) -> ports.call(name, body, pass, receipt, asker)));
+                            (body, receipt, asker) -> ports.call(name, body, pass, receipt, asker)));
         }
         for (String name : admin.methods()) {
             Set<HttpMethod> methods = name.equals("status") ? Set.of(HttpMethod.GET, HttpMethod.POST) : POST;
             guarded(
                     "/v1/" + name,
                     methods,
-                    (pass, receipt) -> acting(
+                    pass -> acting(
                             name.equals("deploy") ? AdminApi.REQUEST_BYTES : AdminApi.SMALL_REQUEST_BYTES,
-                            receipt,
-                            (body, _) -> admin.call(name, body, pass, "", receipt)
+                            (body, receipt, _) -> admin.call(name, body, pass, "", receipt)
                                     .thenApply(json -> Reply.json(200, json))));
         }
         guarded(
                 "/v1/trace",
                 POST,
-                (pass, _) -> new Endpoint(
+                pass -> new Endpoint(
                         AdminApi.SMALL_REQUEST_BYTES,
-                        (body, _) -> CompletableFuture.completedFuture(
+                        (body, _, _) -> CompletableFuture.completedFuture(
                                 new Reply.Steps(AdminJson.read(body, Trace.class), pass))));
     }
 
     /** Throws {@link dev.tidelock.server.api.ApiException} if the request is turned down. */
-    Endpoint find(HttpRequest request, long inSocketNanos) {
+    Endpoint find(HttpRequest request) {
         if (guard != null) {
             guard.check(request);
         }
@@ -122,31 +115,32 @@ public final class Routes {
             throw Failure.WRONG_METHOD.because(
                     path + " takes " + (route.methods().contains(HttpMethod.POST) ? "POST" : "GET"));
         }
-        return route.endpoint().apply(request, liveness.receipt(inSocketNanos));
+        return route.endpoint().apply(request);
     }
 
     /** A request that lay unread may have been given up, so the close that would follow it is read first. */
-    private static Endpoint acting(int bodyBytes, Receipt receipt, Endpoint.Handler handler) {
-        if (!receipt.mayBeLate()) {
-            return new Endpoint(bodyBytes, handler);
-        }
-        return new Endpoint(bodyBytes, (body, asker) -> {
+    private static Endpoint acting(int bodyBytes, Endpoint.Handler handler) {
+        return new Endpoint(bodyBytes, (body, receipt, asker) -> {
+            if (!receipt.mayBeLate()) {
+                return handler.answer(body, receipt, asker);
+            }
             var read = new CompletableFuture<ByteString>();
             var _ = asker.thread().schedule(() -> read.complete(body), CLOSE_READ_MILLIS, TimeUnit.MILLISECONDS);
-            return Cancellable.compose(read, late -> Cancellable.map(handler.answer(late, asker), Reply.class::cast));
+            return Cancellable.compose(
+                    read, late -> Cancellable.map(handler.answer(late, receipt, asker), Reply.class::cast));
         });
     }
 
     private void open(String path, Supplier<Reply> reply) {
-        routes.put(path, new Route(READ, (_, _) -> Endpoint.answering(reply.get())));
+        routes.put(path, new Route(READ, _ -> Endpoint.answering(reply.get())));
     }
 
-    private void guarded(String path, Set<HttpMethod> methods, BiFunction<Pass, Receipt, Endpoint> endpoint) {
+    private void guarded(String path, Set<HttpMethod> methods, Function<Pass, Endpoint> endpoint) {
         routes.put(
                 path,
                 new Route(
                         methods,
-                        (request, receipt) -> endpoint.apply(
-                                gatekeeper.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)), receipt)));
+                        request -> endpoint.apply(
+                                gatekeeper.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)))));
     }
 }

@@ -12,7 +12,6 @@ import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import io.netty.util.concurrent.Ticker;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,9 @@ final class Answers implements Caller {
 
     private final Leadership leadership;
     private final Metrics.Outcomes outcomes;
-    private final List<String> fallbacks;
+    /** What {@code opened} says of the cluster. */
+    private final Opened venue;
+
     private final Consumer<Response> sink;
     private final Runs runs = new Runs();
     private final Runnable flush = this::flush;
@@ -50,10 +51,10 @@ final class Answers implements Caller {
     private long timedSeq;
     private long timedSinceNanos;
 
-    Answers(Leadership leadership, Metrics.Outcomes outcomes, List<String> fallbacks, Consumer<Response> sink) {
+    Answers(Leadership leadership, Metrics.Outcomes outcomes, Opened venue, Consumer<Response> sink) {
         this.leadership = leadership;
         this.outcomes = outcomes;
-        this.fallbacks = fallbacks;
+        this.venue = venue;
         this.sink = sink;
     }
 
@@ -95,14 +96,22 @@ final class Answers implements Caller {
     }
 
     @Override
+    public void maybeSuperseded(long current, long since, String message) {
+        urgentResponse(0)
+                .setError(Failure.SUPERSEDED.error(message).toBuilder()
+                        .setGeneration(current)
+                        .setOnlyAfter(since));
+        failed = true;
+    }
+
+    @Override
     public void opened(Operation operation, long nextSeq, long done) {
         urgentResponse(0)
-                .setOpened(Opened.newBuilder()
+                .setOpened(venue.toBuilder()
                         .setIsPutPort(operation == Operation.PUT)
                         .setNextSeq(nextSeq)
                         .setDone(done)
-                        .setGeneration(generation)
-                        .addAllFallbacks(fallbacks));
+                        .setGeneration(generation));
     }
 
     @Override

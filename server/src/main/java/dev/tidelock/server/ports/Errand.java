@@ -10,6 +10,8 @@ import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -22,9 +24,6 @@ final class Errand {
 
     private static final long FIRST_PAUSE_MILLIS = 5;
     private static final long LONGEST_PAUSE_MILLIS = 100;
-
-    /** A request that is sent at once after its resume can seem so much older, by the time that an answer takes to come. */
-    private static final long AGE_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** How often a generation is asked for in hope of a quicker answer. */
     private static final int MOST_OFFERS = 8;
@@ -42,6 +41,9 @@ final class Errand {
     private final EventExecutor thread;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
 
+    /** Where the port has been since the request came. */
+    private final Set<Integer> shards = new HashSet<>(2);
+
     private Commission commission;
     private @Nullable CompletableFuture<Delivery> attempt;
     private Runnable stopWatching = () -> {};
@@ -50,7 +52,6 @@ final class Errand {
     private long pauseMillis = FIRST_PAUSE_MILLIS;
     private long sentNanos;
     private int offers;
-    private boolean generationIsFixed;
     private boolean everSent;
     private boolean mayHaveHappened;
     private String obstacle = "the catalog did not answer";
@@ -108,6 +109,8 @@ final class Errand {
     }
 
     private void send(Route route) {
+        shards.add(route.shard());
+        ports.otherShard(commission.client()).ifPresent(shards::add);
         Server leader = ports.leader(route.shard());
         if (leader == null) {
             obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach";
@@ -161,6 +164,8 @@ final class Errand {
                 ports.doubtRoutes();
             }
             retry(obstacle);
+        } else if (response.getError().getOnlyAfter() != Opening.ANY_GENERATION) {
+            appeal(response.getError(), response.getError().getOnlyAfter());
         } else if (response.getError().getGeneration() != Opening.ANY_GENERATION) {
             askAgain(response.getError());
         } else if (response.hasError()) {
@@ -202,10 +207,8 @@ final class Errand {
         locate();
     }
 
-    /** A try that showed a generation may have been accepted, so the request can pass only to one that is surely older than itself. */
     private void noteUnanswered() {
         mayHaveHappened = true;
-        generationIsFixed |= commission.client().generation() != Opening.ANY_GENERATION;
     }
 
     /** The generation had its age at some time between the question and now. Only the later time proves anything. */
@@ -213,15 +216,34 @@ final class Errand {
         forwarder.generations().learn(commission.client(), offer.getGeneration());
         long ageNanos = System.nanoTime() - commission.arrivedNanos();
         long mayBeNanos = sentNanos - commission.arrivedNanos();
-        if (ageNanos - (generationIsFixed ? 0 : AGE_ERROR_NANOS) <= offer.getGenerationAgeNanos()) {
+        if (ageNanos <= offer.getGenerationAgeNanos()) {
             commission = commission.after(offer.getGeneration());
-            generationIsFixed = true;
             locate();
         } else if (mayBeNanos <= offer.getGenerationAgeNanos() && ++offers < MOST_OFFERS) {
             locate();
-        } else {
+        } else if (offer.getGeneration() == Opening.FIRST_GENERATION) {
             result.completeExceptionally(Failure.UNAVAILABLE.because(offer.getMessage()));
+        } else {
+            appeal(offer, offer.getGeneration());
         }
+    }
+
+    /** The leader could not show that the generation is older than the request. Another copy may. */
+    private void appeal(Error doubt, long since) {
+        forwarder.generations().learn(commission.client(), doubt.getGeneration());
+        obstacle = doubt.getMessage();
+        var _ = forwarder
+                .precedes(since, commission, shards)
+                .thenAcceptAsync(
+                        older -> {
+                            if (older) {
+                                commission = commission.after(doubt.getGeneration(), since);
+                                locate();
+                            } else {
+                                result.completeExceptionally(Failure.UNAVAILABLE.because(doubt.getMessage()));
+                            }
+                        },
+                        thread);
     }
 
     private void failed(ApiException error) {

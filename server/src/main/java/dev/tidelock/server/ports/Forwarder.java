@@ -15,8 +15,10 @@ import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.security.Grants;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Has single requests answered by whichever server leads their port's shard. */
 public final class Forwarder {
@@ -24,22 +26,30 @@ public final class Forwarder {
     private final String self;
     private final Network network;
     private final Service service;
+    private final @Nullable Seniors seniors;
     private final KnownGenerations generations = new KnownGenerations();
 
     public Forwarder(Ports ports, Member member, Network network) {
-        this(ports, member.self().id(), network, handler -> member.service("ports.v2", handler));
+        this(ports, member.self().id(), network, new Seniors(member), handler -> member.service("ports.v2", handler));
     }
 
-    private Forwarder(Ports ports, String self, Network network, Function<Service.Handler, Service> services) {
+    private Forwarder(
+            Ports ports,
+            String self,
+            Network network,
+            @Nullable Seniors seniors,
+            Function<Service.Handler, Service> services) {
         this.ports = ports;
         this.network = network;
         this.self = self;
+        this.seniors = seniors;
         service = services.apply((_, request) -> serve(request));
     }
 
     /** One that takes every leader for another server, and serves what it forwards. */
     public static Forwarder toItself(Ports ports, Network network) {
-        return new Forwarder(ports, "", network, handler -> (server, request, _) -> handler.handle(server, request));
+        return new Forwarder(
+                ports, "", network, null, handler -> (server, request, _) -> handler.handle(server, request));
     }
 
     /**
@@ -71,6 +81,13 @@ public final class Forwarder {
 
     KnownGenerations generations() {
         return generations;
+    }
+
+    /** Whether a copy of one of the shards held the generation before the request came. */
+    CompletableFuture<Boolean> precedes(long generation, Commission commission, Collection<Integer> shards) {
+        return seniors == null
+                ? CompletableFuture.completedFuture(false)
+                : seniors.held(shards, commission.client().connector(), generation, commission.arrivedNanos());
     }
 
     /** One try at one server. If that is this one, the response shares its values with the shard, and needs no room yet. */

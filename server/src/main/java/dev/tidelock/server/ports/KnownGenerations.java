@@ -27,7 +27,7 @@ final class KnownGenerations {
     /** Only what was known before a request came shows that it is not from before that generation. */
     long before(Receipt receipt, PortClient client) {
         Known found = known.getIfPresent(Name.of(client));
-        return found == null || found.sinceNanos() - receipt.latestNanos() > 0
+        return found == null || found.sinceNanos() - receipt.arrivedNanos() > 0
                 ? Opening.ANY_GENERATION
                 : found.generation();
     }

@@ -13,6 +13,7 @@ import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -161,6 +162,10 @@ public final class Ports {
         return leaderWatch.onLeader(shard, leader.id(), action);
     }
 
+    OptionalInt otherShard(PortClient client) {
+        return directory.otherShard(client.connector(), client.port());
+    }
+
     void doubt(int shard) {
         directory.doubt(shard);
     }
@@ -177,6 +182,10 @@ public final class Ports {
                 .sorted(Comparator.comparing(Server::id))
                 .map(Server::address)
                 .toList();
+    }
+
+    String clusterId() {
+        return directory.clusterId();
     }
 
     Metrics metrics() {

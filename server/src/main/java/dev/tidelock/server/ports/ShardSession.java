@@ -1,6 +1,7 @@
 package dev.tidelock.server.ports;
 
 import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
@@ -54,7 +55,10 @@ public final class ShardSession {
         answers = new Answers(
                 leadership,
                 ports.metrics().of(route.operation()),
-                ports.fallbacks(shard),
+                Opened.newBuilder()
+                        .setCluster(ports.clusterId())
+                        .addAllFallbacks(ports.fallbacks(shard))
+                        .build(),
                 response -> thread.execute(() -> deliver(response)));
     }
 

@@ -137,6 +137,28 @@ class OutcomesTest {
         assertThat(patient.hears()).containsExactly("1 completed");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {Session.CANCELLED, Session.NO_TIMEOUT})
+    void aRequestStaysCancelledWhenALaterAskerHasGone(long laterTimeout) {
+        Lockstep cluster = new Lockstep(PIPE, "");
+        Service in = cluster.open("in");
+        Service later = cluster.open("in");
+        Service out = cluster.open("out");
+        in.session.put(1, ONE, Session.NO_TIMEOUT);
+        in.session.put(2, TWO, Session.CANCELLED);
+        cluster.run(10);
+        later.session.put(2, TWO, laterTimeout);
+        cluster.run(10);
+        later.session.close();
+        cluster.run(10);
+
+        out.take();
+        out.take();
+        cluster.run(1000);
+
+        assertThat(out.hears()).containsExactly("1 completed");
+    }
+
     @Test
     void aTimeoutRunsFromEachArrivalAndAClosedSessionStopsWaiting() {
         Lockstep cluster = new Lockstep(PIPE, "");

@@ -1,0 +1,90 @@
+package dev.tidelock.client;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the threads that wait for a future, through any combination such as {@code allOf}. The JDK has no call for that, so
+ * this reads the links between futures, and changes none. On a JVM that forbids it, or links them otherwise, it finds nobody.
+ */
+final class Waiters {
+    /** Leads from each kind of object to the next: a future's dependants, their results, and at last a waiting thread. */
+    private static final List<UnaryOperator<@Nullable Object>> LINKS = links();
+
+    private final Predicate<Thread> wanted;
+    private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** One search, which looks at nothing twice, and so is over once it has found a thread. */
+    Waiters(Predicate<Thread> wanted) {
+        this.wanted = wanted;
+    }
+
+    boolean anyWaitsFor(CompletableFuture<?> future) {
+        Deque<Object> ahead = new ArrayDeque<>(List.of(future));
+        for (Object node = ahead.poll(); node != null; node = ahead.poll()) {
+            if (node instanceof Thread thread && wanted.test(thread)) {
+                return true;
+            }
+            if (seen.add(node) && !(node instanceof CompletableFuture<?> later && later.isDone())) {
+                for (UnaryOperator<@Nullable Object> link : LINKS) {
+                    Object next = link.apply(node);
+                    if (next != null) {
+                        ahead.add(next);
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private static List<UnaryOperator<@Nullable Object>> links() {
+        try {
+            UnaryOperator<@Nullable Object> result = field("$UniCompletion", "dep");
+            UnaryOperator<@Nullable Object> base = field("$CoCompletion", "base");
+            return List.of(
+                    field("", "stack"),
+                    field("$Completion", "next"),
+                    result,
+                    // The base of a pair is among the other future's dependants, which do not depend on this one.
+                    node -> result.apply(base.apply(node)),
+                    field("$AnyOf", "dep"),
+                    field("$Signaller", "thread"));
+        } catch (ReflectiveOperationException | RuntimeException e) {
+            return List.of();
+        }
+    }
+
+    /** Reads a field of {@link CompletableFuture}, or of a class in it. For an object of another class it gives null. */
+    private static UnaryOperator<@Nullable Object> field(String inner, String name)
+            throws ReflectiveOperationException {
+        Class<?> owner = Class.forName(CompletableFuture.class.getName() + inner);
+        Field field = owner.getDeclaredField(name);
+        checkState(!field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers()));
+        Class<?> type = Class.forName("sun.misc.Unsafe");
+        Field instance = type.getDeclaredField("theUnsafe");
+        instance.setAccessible(true);
+        Object unsafe = instance.get(null);
+        Object offset = type.getMethod("objectFieldOffset", Field.class).invoke(unsafe, field);
+        Method read = type.getMethod("getObjectVolatile", Object.class, long.class);
+        return node -> {
+            try {
+                return owner.isInstance(node) ? read.invoke(unsafe, node, offset) : null;
+            } catch (ReflectiveOperationException e) {
+                return null;
+            }
+        };
+    }
+}

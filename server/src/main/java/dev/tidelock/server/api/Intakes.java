@@ -1,0 +1,40 @@
+package dev.tidelock.server.api;
+
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Makes the {@link Intake} of each of a listener's connections. */
+public final class Intakes {
+    private final Liveness liveness;
+    private final Duration period;
+    private final boolean exact;
+    private final Map<EventExecutor, Pulse> pulses = new ConcurrentHashMap<>();
+
+    private Intakes(Liveness liveness, Duration period, boolean exact) {
+        this.liveness = liveness;
+        this.period = period;
+        this.exact = exact;
+    }
+
+    /** It sees any wait of over 10 ms. */
+    public static Intakes exact(Liveness liveness) {
+        return new Intakes(liveness, Duration.ofMillis(4), true);
+    }
+
+    /** It sees any wait of over 50 ms, and costs a busy connection nothing. */
+    public static Intakes rough(Liveness liveness) {
+        return new Intakes(liveness, Duration.ofMillis(20), false);
+    }
+
+    /** The channel need not have a thread yet. */
+    public Intake of(Channel channel) {
+        return new Intake(
+                channel,
+                () -> pulses.computeIfAbsent(channel.eventLoop(), thread -> new Pulse(thread, period)),
+                liveness,
+                exact);
+    }
+}
