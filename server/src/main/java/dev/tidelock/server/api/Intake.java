@@ -57,9 +57,10 @@ public final class Intake extends ChannelDuplexHandler {
         return () -> {
             long ageNanos = longestNanos;
             if (atLastByte && readBytes - startBytes <= WINDOW_BYTES) {
+                long sinceReadNanos = System.nanoTime() - readNanos;
                 long latestNanos = Sockets.sinceReceivedNanos(channel);
                 if (Sockets.receivedBytes(channel) == readBytes && !liveness.mayHaveWaitedOutside(latestNanos)) {
-                    ageNanos = Math.min(ageNanos, latestNanos + Sockets.JIFFY_NANOS);
+                    ageNanos = Math.clamp(latestNanos + Sockets.JIFFY_NANOS - sinceReadNanos, 0, ageNanos);
                 }
             }
             return new Receipt(readNanos - ageNanos, mayBeLate);
