@@ -1,6 +1,6 @@
 # A second crash while the third copy was away stopped the shard
 
-**Found by** an independent model tester who checked recorded histories (`faults/crash_while_third_away.py`). One of its three failing cases is fixed.
+**Found by** an independent model tester who checked recorded histories (`faults/crash_while_third_away.py`). Of its three failing cases, the last is open.
 
 ## One copy crashes twice: fixed
 
@@ -13,9 +13,11 @@ A revocation now has a nonce, since a confirmation from before the restart would
 
 **Tests.** `PairingTest`; `INHERITS` in `spec/promise.pml`; `PROMISES_ARE_KEPT` in the Raft simulator.
 
-## Three servers, one crash: no fix is possible
+## Three servers, one crash: fixed for a process, and not possible for a machine
 
-Copies a and b run, and c is silent. b crashes and starts. Either b's disk is intact, or b and c had confirmed an item while a was cut off, and b's disk is from before that. A promise to a alone would tell the two apart, but
+If only the process has crashed, [its machine is the witness](restart-while-site-is-cut.md).
+
+Otherwise: copies a and b run, and c is silent. b's machine crashes and starts. Either b's disk is intact, or b and c had confirmed an item while a was cut off, and b's disk is from before that. A promise to a alone would tell the two apart, but
 then b could never go on with c after a's death. So one of "two copies serve", "an old disk loses nothing" and "a crash needs no third" must go. `WITNESSED` and `HOLDER_FREES` in `spec/promise.pml` show both halves.
 
 ## Both of the pair crash: open
@@ -41,3 +43,14 @@ were worked through, and none was built:
 | Only the witness can free a copy | A dead witness would then block the third copy's return, and every replacement. |
 | The partner's term or log marks a release | A start that the partner answers after its own restart leaves no mark, unless every start begins a term. |
 | The partner saves the promises that it holds | This can be safe, since only one disk of three may be old. A release would have to be saved before it is confirmed, and a saved promise would count only until its holder hears a leader. But a partner whose disk has failed could then free nobody, and two old disks, which now wait for the third, could lose items. That costs more than the case is worth. |
+
+**If only the two processes crash**, their machines' memory is left, which those histories lack. Two ways to use it were put into the model (`OWN=1`), and each loses an item with one old disk:
+
+| Way | The history that the model finds |
+|---|---|
+| A copy starts on its own machine's word alone (`PARTNER_TOO`) | It has run on another machine since, and comes back to the folder that it left. |
+| The partner keeps the promises that it holds in its machine's memory (`FORGETS`) | The same, while the partner has moved away and back too. |
+
+With `MOVES=0` the first holds, so only a change of machine stands in the way, and safety does not rule out every design. A mark on the partner's disk at each of its starts would close the second history. With four servers, each
+copy would also need two promises at once, since it gives up the one that another server witnesses when its partner dies. That was not built. Promises would then outlive a restore of both folders, and there was no time to
+test that against `recover` and restores.

@@ -13,6 +13,7 @@ leaves no majority anyway.
 
 **Cost.** In exactly that layout, b has no witness while c is away. If b's server then *crashes*, its shards wait for c, where they used to go on
 (`faults/restart_while_site_is_cut.py --servers 4 --fault kill`). A planned restart still works, and so does a crash if b has a second machine.
+A [later fix](restart-while-site-is-cut.md) covers a crash of b's process, so the rest of this page is about a crash of its machine.
 
 No protocol can serve in both cases. Take these two histories, which both begin with c cut off:
 

@@ -14,3 +14,6 @@
 x has the same disk in both, and q has heard the same. If they serve in the first, they serve in the second, and lose the item with only one old disk. `ONE_TOLD` in `spec/promise.pml` finds that history.
 
 **What holds.** If a copy is already away at the stop, the other is told, and is enough (`--kill-first`). Otherwise `status` names the server that the shard waits for, and starting it, even with an empty folder, ends the wait.
+
+**A second look.** [The machine's memory](restart-while-site-is-cut.md) could tell q's half that x has not started since. That fails too: in the second history x starts on another machine, as it may after a planned stop, and
+returns to the folder that it left. `ONE_TOLD` with `OWN=1` finds that, and holds with `MOVES=0`. A reboot looks like another machine, so forbidding that start would make the usual planned stop need both copies.

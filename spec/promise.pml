@@ -5,6 +5,9 @@
  * Entries and votes are one count here. The copy forgets everything at each crash, and a holder may forget at any time.
  * A promise that is on its way to a holder may arrive at any later time, also after a restart of either.
  *
+ * With -DOWN=1 the witness is the memory of the copy's own machine, which a revocation always reaches. The copy may start
+ * on another machine, and come back. Only that keeps the memory from being enough by itself: see -DMOVES=0.
+ *
  * -DWITHOUT=NAME takes out one of the rules below, and the check must then fail.
  */
 #define NOTHING        0
@@ -18,7 +21,15 @@
 #define ONE_TOLD       8  /* a copy that stops tells only its partner, so it cannot start with the third alone */
 #define WITNESSED      9  /* a copy that has crashed needs a promise, since its disk may be old */
 #define HOLDER_FREES  10  /* a copy that has lost both holders stays bound, so they must not fail together */
+#define PARTNER_TOO   11  /* a start needs the partner's word as well as the witness's, so not both of the pair may crash */
+#define FORGETS       12  /* a partner that has crashed does not take up what its machine remembers */
 
+#ifndef OWN
+#define OWN 0
+#endif
+#ifndef MOVES
+#define MOVES 1
+#endif
 #ifndef WITHOUT
 #define WITHOUT NOTHING
 #endif
@@ -41,6 +52,10 @@ byte floor;
 bool asked;
 byte kept;
 bool thirdHolds;
+bool elsewhere;
+byte leftBehind;
+
+#define reaches(holder) (holder == PARTNER || !elsewhere)
 
 inline clear(holder) { held[holder] = 0; ticket[holder]++ }
 
@@ -58,17 +73,24 @@ end:
   :: d_step { open && !leaving && promise == 0 && made < PROMISES -> make(true) }
   :: d_step { open && !leaving && made < PROMISES -> leaving = true; make(false); thirdHolds = !has(ONE_TOLD) }
   :: d_step { promise != 0 && !leaving && revoking && !has(HOLDER_FREES) -> promise = 0; revoking = false }
-  :: d_step { promise != 0 && !leaving && !revoking -> revoking = true; promise = (has(CONFIRMED) -> promise : 0) }
+  :: d_step { promise != 0 && !leaving && !revoking -> revoking = true; promise = (has(CONFIRMED) -> promise : 0);
+       if
+       :: OWN && !elsewhere -> held[WITNESS] = 0; lodging[WITNESS] = 0
+       :: else
+       fi }
   :: d_step { open -> open = false; leaving = false; revoking = false; promise = 0 }
+  :: d_step { !open && !asked && OWN && MOVES -> elsewhere = !elsewhere }
 
   /* The first pass hears the third copy, or else the holders. */
   :: d_step { !open && !asked -> asked = true; floor = thirdKnows; thirdHolds = false }
   :: d_step { !open && !asked && held[PARTNER] != 0 &&
-         (!witnessed[held[PARTNER]] || held[WITNESS] == held[PARTNER] || !has(BOTH_VOUCH)) ->
+         (!witnessed[held[PARTNER]] || (reaches(WITNESS) && held[WITNESS] == held[PARTNER]) || !has(BOTH_VOUCH)) ->
        asked = true; floor = (has(STANDS_IN) -> position[held[PARTNER]] : 0);
        kept = (witnessed[held[PARTNER]] -> held[PARTNER] : 0) }
+  :: d_step { !open && !asked && reaches(WITNESS) && held[WITNESS] != 0 && !has(PARTNER_TOO) ->
+       asked = true; floor = position[held[WITNESS]]; kept = held[WITNESS] }
   :: d_step { !open && !asked && !has(WITNESSED) -> asked = true }
-  :: d_step { !open && !asked && thirdHolds -> assert(position[made] >= acknowledged || thirdKnows >= acknowledged) }
+  :: d_step { !open && !asked && thirdHolds && !elsewhere -> assert(position[made] >= acknowledged || thirdKnows >= acknowledged) }
   :: d_step { !open && asked -> asked = false; floor = 0; kept = 0 }
   :: d_step { !open && asked && ticket[PARTNER] < TICKETS ->
        if
@@ -76,6 +98,11 @@ end:
        :: else
        fi;
        assert(floor >= acknowledged || partnerKnows >= acknowledged);
+       if
+       :: OWN && !elsewhere ->
+            thirdHolds = false; held[WITNESS] = (held[WITNESS] == kept -> kept : 0); lodging[WITNESS] = 0
+       :: else
+       fi;
        promise = (has(INHERITS) -> kept : 0);
        open = true; asked = false; floor = 0; kept = 0 }
   od
@@ -85,10 +112,14 @@ active [2] proctype holder() {
   byte me = _pid - 1;
 end:
   do
-  :: d_step { promise != 0 && !revoking && (me == PARTNER || witnessed[promise]) ->
+  :: d_step { promise != 0 && !revoking && reaches(me) && (me == PARTNER || witnessed[promise]) ->
        lodging[me] = promise; lodgingTicket[me] = ticket[me] }
   :: d_step { lodging[me] != 0 && (lodgingTicket[me] == ticket[me] || !has(TICKET)) -> held[me] = lodging[me] }
-  :: d_step { promise != 0 && revoking && ticket[me] < TICKETS -> clear(me); promise = 0; revoking = false }
+  :: d_step { promise != 0 && revoking && reaches(me) && ticket[me] < TICKETS -> clear(me); promise = 0; revoking = false }
   :: d_step { ticket[me] < TICKETS -> clear(me) }
+
+  /* The partner goes on from another machine, and later from the first again. */
+  :: d_step { me == PARTNER && MOVES && !has(FORGETS) && ticket[me] < TICKETS -> leftBehind = held[me]; clear(me) }
+  :: d_step { me == PARTNER && leftBehind != 0 && witnessed[leftBehind] -> held[me] = leftBehind; leftBehind = 0 }
   od
 }

@@ -4,6 +4,7 @@ import dev.tidelock.net.Transport;
 import dev.tidelock.replication.host.Replicas;
 import dev.tidelock.replication.host.Surroundings;
 import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.MachineMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -16,7 +17,8 @@ public interface Replication extends AutoCloseable {
     static Replication start(
             Transport transport, Disk disk, Path directory, ReplicationOptions options, Witnesses witnesses)
             throws IOException {
-        return new Replicas(Surroundings.real(transport, disk, witnesses), directory, options);
+        return new Replicas(
+                Surroundings.real(transport, disk, witnesses), directory, options, MachineMemory.local(directory));
     }
 
     /**

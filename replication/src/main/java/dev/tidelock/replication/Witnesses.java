@@ -6,9 +6,9 @@ import java.util.List;
 @FunctionalInterface
 public interface Witnesses {
     /**
-     * Other servers, first those most likely to be in reach when this one is. The copy deals with the third again only
+     * Servers, first those most likely to be in reach when this one is. The copy deals with the third again only
      * when the partner or the witness lets it, so no failure that spares this server and the third may take both of
-     * those. It must not block.
+     * those. If this server is among them, its own machine's memory is the witness while no other answers. It must not block.
      */
     List<String> beside(String partner, String third);
 }

@@ -11,6 +11,7 @@ import dev.tidelock.net.TransportOptions;
 import dev.tidelock.replication.host.Replicas;
 import dev.tidelock.replication.host.Surroundings;
 import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.MachineMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -119,7 +120,8 @@ final class TestCluster implements AutoCloseable {
                         InstantSource.offset(real.calendar(), Duration.ofDays(day)),
                         real.witnesses()),
                 root.resolve(id),
-                options);
+                options,
+                MachineMemory.NONE);
     }
 
     /** Starts a server that has no copy. */

@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The active servers on other machines, first those at this one's site. Each server gets them in an order of its own. */
+/** The active servers on other machines, first those at this one's site, and last this one. Each gets an order of its own. */
 public record NearestWitnesses(Server self, Supplier<Catalog> view) implements Witnesses {
     @Override
     public List<String> beside(String partnerId, String thirdId) {
@@ -18,7 +18,7 @@ public record NearestWitnesses(Server self, Supplier<Catalog> view) implements W
         if (partner == null || third == null) {
             return List.of();
         }
-        return catalog.members().stream()
+        Stream<String> others = catalog.members().stream()
                 .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
                 .map(Enrolment::server)
                 .filter(server -> !server.machine().equals(self.machine()))
@@ -28,8 +28,8 @@ public record NearestWitnesses(Server self, Supplier<Catalog> view) implements W
                                 server -> !server.site().equals(self.site()))
                         .thenComparingInt(server -> Integer.reverse(
                                 server.id().hashCode() - self.id().hashCode())))
-                .map(Server::id)
-                .toList();
+                .map(Server::id);
+        return Stream.concat(others, Stream.of(self.id())).toList();
     }
 
     /** Whether the loss of the partner's machine or site spares the witness, or leaves no majority that needs it. */

@@ -4,6 +4,7 @@ import dev.tidelock.net.Messenger;
 import dev.tidelock.net.Transport;
 import dev.tidelock.replication.raft.Envelope;
 import dev.tidelock.replication.raft.Message;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Sends one group's messages, each on the channel that suits it. */
@@ -21,8 +22,11 @@ final class Post {
     final String groupId;
     private final Messenger messenger;
     private final int recordChannel;
+    private final Consumer<Message> ownWitness;
 
-    Post(Messenger messenger, String groupId, int groupNumber) {
+    /** @param ownWitness gets what is sent to this server itself */
+    Post(Messenger messenger, String groupId, int groupNumber, Consumer<Message> ownWitness) {
+        this.ownWitness = ownWitness;
         this.messenger = messenger;
         this.groupId = groupId;
         recordChannel = FIRST_RECORD_CHANNEL + Math.floorMod(groupNumber, RECORD_CHANNELS);
@@ -33,6 +37,10 @@ final class Post {
     }
 
     void send(String to, Message message) {
+        if (to.equals(messenger.serverId())) {
+            ownWitness.accept(message);
+            return;
+        }
         int channel = switch (message) {
             case Message.Append _, Message.Offer _, Message.Resign _ -> recordChannel;
             case Message.Transfer _ -> SNAPSHOT_CHANNEL;

@@ -10,6 +10,7 @@ import dev.tidelock.replication.raft.Custody;
 import dev.tidelock.replication.raft.Envelope;
 import dev.tidelock.replication.raft.Message;
 import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.MachineMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public final class Replicas implements Replication {
     private static final Pattern GROUP_ID = Pattern.compile("[a-zA-Z][a-zA-Z0-9_-]{0,99}");
 
     private final Surroundings surroundings;
+    private final OwnWitness ownWitness;
     private final Disk disk;
     private final Path directory;
     private final ReplicationOptions options;
@@ -40,8 +42,10 @@ public final class Replicas implements Replication {
     private int started;
     private boolean closed;
 
-    public Replicas(Surroundings surroundings, Path directory, ReplicationOptions options) throws IOException {
+    public Replicas(Surroundings surroundings, Path directory, ReplicationOptions options, MachineMemory memory)
+            throws IOException {
         this.surroundings = surroundings;
+        this.ownWitness = new OwnWitness(memory);
         this.disk = surroundings.disk();
         this.directory = directory;
         this.options = options;
@@ -78,7 +82,25 @@ public final class Replicas implements Replication {
     }
 
     private Post post(String groupId) {
-        return new Post(surroundings.messenger(), groupId, 0);
+        return post(groupId, 0);
+    }
+
+    private Post post(String groupId, int groupNumber) {
+        return new Post(
+                surroundings.messenger(),
+                groupId,
+                groupNumber,
+                message -> ownWitness
+                        .answer(groupId, message)
+                        .ifPresent(answer ->
+                                surroundings.messenger().loop().execute(() -> hearOwnWitness(groupId, answer))));
+    }
+
+    private void hearOwnWitness(String groupId, Message answer) {
+        Replica replica = running.get(groupId);
+        if (replica != null) {
+            replica.receive(surroundings.messenger().serverId(), answer);
+        }
     }
 
     @Override
@@ -88,7 +110,7 @@ public final class Replicas implements Replication {
         checkArgument(!members.isEmpty(), "a group needs members");
         checkState(!closed, "replication is closed");
         checkState(!running.containsKey(groupId), "%s is already running", groupId);
-        var post = new Post(surroundings.messenger(), groupId, started++);
+        Post post = post(groupId, started++);
         var replica = new Replica(
                 new Setting(surroundings, post, folder, options, machine, hadRecords),
                 members.stream().distinct().toList(),
@@ -126,6 +148,7 @@ public final class Replicas implements Replication {
         if (replica != null) {
             replica.close();
         }
+        ownWitness.drop(groupId);
         try {
             disk.delete(folder);
         } catch (IOException e) {
@@ -138,7 +161,9 @@ public final class Replicas implements Replication {
         synchronized (this) {
             closed = true;
         }
+        Set<String> groupIds = Set.copyOf(running.keySet());
         CompletableFuture.allOf(running.values().stream().map(Replica::stop).toArray(CompletableFuture[]::new))
                 .join();
+        groupIds.forEach(ownWitness::drop);
     }
 }

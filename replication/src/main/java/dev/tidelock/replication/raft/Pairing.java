@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A restart needs both holders to vouch, and a revocation either to confirm. So if the partner dies and the third copy
  * returns, the witness alone frees this one. That is why the witness must not fail together with the partner.
+ * While no other server is fit for that or answers, the witness is this copy's own machine.
  */
 final class Pairing {
     private static final long RETRY_NANOS = Leader.HEARTBEAT_NANOS;
@@ -46,6 +48,10 @@ final class Pairing {
     private long witnessHeardNanos;
     private long retryNanos;
     private int witnessesTried;
+    private boolean lastWitnessWasSilent;
+
+    /** While the own machine is the witness: a server that would be a better one, if it answered. */
+    private @Nullable String candidate;
 
     Pairing(Raft raft) {
         this.raft = raft;
@@ -106,22 +112,31 @@ final class Pairing {
         }
         wantedNanos = now;
         boolean settled = partner.equals(settledWith) || now - wantedSinceNanos >= SETTLING_NANOS;
-        List<String> witnesses =
-                promise == null && settled && canPromiseTo(partner) ? witnessesBeside(partner) : List.of();
-        if (!witnesses.isEmpty()) {
-            make(partner, witnesses.get(witnessesTried % witnesses.size()));
+        if (promise == null && settled && canPromiseTo(partner)) {
+            List<String> witnesses = witnessesBeside(partner);
+            candidate = nextOf(witnesses);
+            if ((candidate == null || lastWitnessWasSilent) && witnesses.contains(raft.self)) {
+                make(partner, raft.self);
+            } else if (candidate != null) {
+                make(partner, candidate);
+            }
         }
     }
 
     private List<String> witnessesBeside(String partner) {
-        List<String> members = raft.log.members().all();
-        String third = raft.others().stream()
+        return raft.others().stream()
                 .filter(server -> !server.equals(partner))
                 .findFirst()
-                .orElseThrow();
-        return host.witnesses(partner, third).stream()
-                .filter(server -> !members.contains(server))
+                .map(third -> host.witnesses(partner, third))
+                .orElse(List.of());
+    }
+
+    private @Nullable String nextOf(List<String> witnesses) {
+        List<String> members = raft.log.members().all();
+        List<String> others = witnesses.stream()
+                .filter(server -> !members.contains(server) && !server.equals(raft.self))
                 .toList();
+        return others.isEmpty() ? null : others.get(witnessesTried % others.size());
     }
 
     /** Goes on keeping a promise from before this start. */
@@ -147,6 +162,14 @@ final class Pairing {
         if (canPromiseTo(partner) && host.nowNanos() < host.suspectedFromNanos(partner)) {
             make(partner, "");
         }
+    }
+
+    /** What keeps it from the third copy, if anything does, to follow "waits for". */
+    Optional<String> waitingFor() {
+        return Optional.ofNullable(promise)
+                .filter(made -> revoking && !leaving && !made.witness().equals(raft.self))
+                .map(made -> made.partner() + " or " + made.witness()
+                        + " to free this copy from its promise to deal only with " + made.partner());
     }
 
     boolean hasLeft() {
@@ -200,11 +223,30 @@ final class Pairing {
         // It lasts through an election between the two, when there is nobody to renew it.
         wantedNanos = raft.leader() == null ? now : wantedNanos;
         boolean useless = now - wantedNanos > SETTLING_NANOS || now >= host.suspectedFromNanos(promise.partner());
-        if (!revoking && !leaving && (witnessIsSilent || useless)) {
-            witnessesTried += witnessIsSilent ? 1 : 0;
-            beginRevoking();
+        if (!revoking && !leaving) {
+            boolean ownMachine = promise.witness().equals(raft.self);
+            if (witnessIsSilent) {
+                witnessesTried++;
+                lastWitnessWasSilent = true;
+            }
+            if (useless || (witnessIsSilent && !ownMachine)) {
+                beginRevoking();
+            } else if (ownMachine) {
+                lookForWitness(promise, witnessIsSilent);
+            }
         }
         retry(promise);
+    }
+
+    /** Only another server's word outlasts a reboot. A revocation asks nothing of one that holds no promise in force. */
+    private void lookForWitness(Promise made, boolean next) {
+        if (next) {
+            witnessHeardNanos = host.nowNanos();
+            candidate = nextOf(witnessesBeside(made.partner()));
+        }
+        if (candidate != null) {
+            host.send(candidate, new Revoke(0));
+        }
     }
 
     /** It goes on lodging the promise, since a holder that restarts forgets it. */
@@ -219,13 +261,25 @@ final class Pairing {
 
     void hear(String from, Message message) {
         Promise made = promise;
-        if (made == null || !made.holders().contains(from)) {
+        if (made == null) {
+            return;
+        }
+        if (!made.holders().contains(from)) {
+            if (from.equals(candidate)
+                    && message instanceof Revoked
+                    && made.witness().equals(raft.self)
+                    && !revoking) {
+                lastWitnessWasSilent = false;
+                beginRevoking();
+                retry(made);
+            }
             return;
         }
         if (message instanceof Revoked revoked && revoking && revoked.nonce() == revocation) {
             promise = null;
         } else if (message instanceof Lodged lodged && !revoking && lodged.promiseId() == made.id()) {
-            witnessHeardNanos = from.equals(made.witness()) ? host.nowNanos() : witnessHeardNanos;
+            witnessHeardNanos =
+                    from.equals(made.witness()) && !from.equals(raft.self) ? host.nowNanos() : witnessHeardNanos;
             tickets.put(from, lodged.ticket());
             if (lodged.taken()) {
                 lodgedWith.add(from);

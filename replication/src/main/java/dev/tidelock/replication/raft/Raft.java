@@ -472,7 +472,8 @@ public final class Raft {
             waitingFor = (leader == null ? "a leader" : leader) + " to send the log up to record "
                     + gate.floor().index();
         } else if (leader == null) {
-            waitingFor = "a leader, which takes a majority of " + String.join(", ", members);
+            waitingFor =
+                    pairing.waitingFor().orElse("a leader, which takes a majority of " + String.join(", ", members));
         }
         String known = leading != null && !serving ? null : leader;
         return new GroupStatus(role, term, known, members, appliedIndex, logBytes, copies, waitingFor);

@@ -78,6 +78,15 @@ class PairingTest {
     }
 
     @Test
+    void aCopyThatCannotGetFreeSaysWhomItWaitsFor() {
+        stage.play("crash a; start c");
+        for (int beat = 0; beat < 30; beat++) {
+            stage.play("pass 100; deliver b c; drop");
+        }
+        assertThat(stage.actor("b").raft().status(false, 0, 0).waitingFor()).startsWith("a or w to free this copy");
+    }
+
+    @Test
     void aPromiseStandsWhileANewcomerCatchesUp() {
         stage.play("start d; deliver; members a b d");
         for (int beat = 0; beat < 20; beat++) {

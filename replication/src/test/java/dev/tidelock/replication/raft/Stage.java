@@ -162,7 +162,7 @@ final class Stage {
 
     private void hand(Letter letter) {
         Custody witness = witnesses.get(letter.to());
-        if (witness != null) {
+        if (witness != null && isForWitness(letter)) {
             witness.hear(letter.from(), letter.message());
             return;
         }
@@ -175,6 +175,16 @@ final class Stage {
             receiver.raft().receive(letter.from(), letter.message());
             settle();
         }
+    }
+
+    /** A witness with a copy's name is that copy's machine, which hears only what the copy asks of it. */
+    private boolean isForWitness(Letter letter) {
+        Message message = letter.message();
+        return !members.contains(letter.to())
+                || (letter.from().equals(letter.to())
+                        && (message instanceof Message.Lodge
+                                || message instanceof Message.Revoke
+                                || message instanceof Message.Question));
     }
 
     /** Lets the disks work, and checks what no transcript may show, however it was made. */

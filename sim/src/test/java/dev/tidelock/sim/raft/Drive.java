@@ -22,6 +22,7 @@ final class Drive {
     }
 
     final FakeDisk disk;
+    final Memory memory = new Memory();
     private final World world;
     private Function<FakeDisk.Call, Fault> faults = _ -> Fault.NONE;
 

@@ -88,6 +88,7 @@ final class Nemesis {
     private void aftermath(Server server, boolean losesPower) {
         if (losesPower) {
             server.drive.disk.losePower();
+            server.drive.memory.losePower();
         } else {
             server.drive.disk.evictPages();
         }

@@ -33,6 +33,7 @@ class RaftSimulationTest {
                         "logs differ",
                         "promise is lodged",
                         "promise is vouched for",
+                        "own machine vouches",
                         "snapshot is fetched",
                         "snapshot is restored",
                         "state is emptied",

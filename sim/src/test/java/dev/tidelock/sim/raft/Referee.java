@@ -99,6 +99,10 @@ final class Referee {
 
     void overhear(Server from, Server to, Message message) {
         notary.overhear(from.id, to.id, message);
+        if (message instanceof Message.Vouch vouch && to.drive.memory.holds(vouch.promise())) {
+            world.note("own machine vouches", to);
+            notary.overhear(to.id, to.id, message);
+        }
         scrutineer.overhear(from, message);
     }
 

@@ -62,7 +62,7 @@ final class Server {
                 () -> FIRST_DAY.plusNanos(world.clock.nanos()),
                 (_, _) -> List.copyOf(world.servers.keySet()));
         drive.heal();
-        drive.withoutFaults(() -> replicas = new Replicas(surroundings, Drive.GROUPS, world.mix.options));
+        drive.withoutFaults(() -> replicas = new Replicas(surroundings, Drive.GROUPS, world.mix.options, drive.memory));
         world.groups.values().forEach(group -> group.tend(this));
     }
 
