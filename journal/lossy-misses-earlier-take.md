@@ -34,7 +34,8 @@ coordinator bound a newer take of its own; and a step missed a take older than o
 | A writer with a far `lossy` shares its sink with a busy local writer; 3 s | 85 | 29 |
 
 On busy real servers, an independent model tester put 221 items in 4 s through a `sync` beside two `lossy` monitors 20 ms away, against 5,200 with 0.2.0.
-[Filters behind the `lossy`](polling-readers-stall-filtered-broadcast.md) made it worse.
+[Filters behind the `lossy`](polling-readers-stall-filtered-broadcast.md) made it worse. Their fix leaves this case as it was: 43 to 142 items in 4 s in the scripted
+simulator both before and after, and 262 in 12 s on a heavily loaded machine.
 
 The third row cannot be helped without synchronised clocks. A loss at both ports needs an instant at which both lacked a take, and takes that
 interleave more finely than a round trip hide every such instant.
