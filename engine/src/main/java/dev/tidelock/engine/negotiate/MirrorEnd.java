@@ -15,6 +15,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,11 @@ final class MirrorEnd extends LiveEnd {
      */
     private boolean heldFromBefore = true;
 
-    /** It is in a step that a child will find when it hears what came here by a shortcut. */
-    private boolean leftToChild;
+    /** The ends of its step, which a child will find when it hears what came here by a shortcut. Mostly there is none. */
+    private List<MirrorEnd> leftWith = List.of();
+
+    /** A coordinator that the shortcut leaves out has a round for it. One from here could get there first, every time. */
+    private @Nullable Chain ownerBetween;
 
     /** The mirror by a shortcut that waits for this one to catch up. */
     private @Nullable MirrorEnd awaitedBy;
@@ -48,16 +52,14 @@ final class MirrorEnd extends LiveEnd {
     }
 
     void update(Messages.EndOffer offer) {
-        leftToChild = false;
+        takeBack();
         blocked = offer.getBlocked();
         certain = offer.getCertain();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
-        offeredOwner = offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
+        offeredOwner = ownerIn(offer);
         heldFromBefore &= offeredOwner != null;
-        if (offer.getBusy()) {
-            noteBusy();
-        }
+        noteBusy(offer);
         if (offer.getContentChanged()) {
             content = offer.hasContent() ? Wire.offeredValue(offer.getContent()) : null;
             contentUnreported = true;
@@ -73,19 +75,37 @@ final class MirrorEnd extends LiveEnd {
         changed();
     }
 
-    void noteBusy() {
-        busy = true;
-        busyTicket = region.context.ticket();
-        region.report(this);
+    /** Takes from the child's offer of the same end what the fragments that the shortcut leaves out have done with it. */
+    void hearFromChild(Messages.EndOffer offer, List<Integer> route) {
+        noteBusy(offer);
+        boolean between = route.contains(offer.getOwnerShard()) && !piece.route.contains(offer.getOwnerShard());
+        ownerBetween = between ? ownerIn(offer) : null;
+        changed();
+    }
+
+    void forgetChild() {
+        ownerBetween = null;
+        takeBack();
+    }
+
+    private void noteBusy(Messages.EndOffer offer) {
+        if (offer.getBusy()) {
+            busy = true;
+            busyTicket = region.context.ticket();
+        }
+    }
+
+    private static @Nullable Chain ownerIn(Messages.EndOffer offer) {
+        return offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
     }
 
     /**
-     * Leaves the end to the child until there is news of it by either way, unless the child has seen it as it is here and
-     * made no use of it. Returns whether it has left it.
+     * Whether the child has yet to see the end as it is here, or has made use of it. If so, the child's next news of it
+     * takes back what is {@linkplain #leaveToChild left}.
      *
      * @param lane the one whose first free position is in question, or null for the end as a whole
      */
-    boolean leaveToChild(@Nullable Lane lane) {
+    boolean awaitsChild(@Nullable Lane lane) {
         if (piece.throughChild == null) {
             return false;
         }
@@ -94,16 +114,20 @@ final class MirrorEnd extends LiveEnd {
             return false;
         }
         seen.awaitedBy = this;
-        leftToChild = true;
-        changed();
         return true;
     }
 
-    void takeBack() {
-        if (leftToChild) {
-            leftToChild = false;
-            changed();
-        }
+    /** Keeps all the ends of a step from others, until there is news of any. */
+    static void leaveToChild(List<MirrorEnd> step) {
+        step.forEach(MirrorEnd::takeBack);
+        step.forEach(end -> end.leftWith = step);
+        step.forEach(MirrorEnd::changed);
+    }
+
+    private void takeBack() {
+        List<MirrorEnd> step = leftWith;
+        step.forEach(end -> end.leftWith = List.of());
+        step.forEach(MirrorEnd::changed);
     }
 
     private boolean agreesWith(MirrorEnd other, @Nullable Lane lane) {
@@ -118,8 +142,9 @@ final class MirrorEnd extends LiveEnd {
     public void changed() {
         super.changed();
         if (awaitedBy != null) {
-            awaitedBy.takeBack();
+            MirrorEnd shortcut = awaitedBy;
             awaitedBy = null;
+            shortcut.takeBack();
         }
     }
 
@@ -151,7 +176,7 @@ final class MirrorEnd extends LiveEnd {
 
     @Override
     public boolean isBlocked() {
-        return blocked || leftToChild || heldFromBefore || broken || piece.votes.isPassedOver();
+        return blocked || !leftWith.isEmpty() || heldFromBefore || broken || piece.votes.isPassedOver();
     }
 
     /** The offer does not say how much room there is, so a round under way may have had all of it. */
@@ -167,7 +192,8 @@ final class MirrorEnd extends LiveEnd {
 
     @Override
     public @Nullable Chain knownOwner() {
-        return offeredOwner == null ? owner : offeredOwner;
+        Chain offered = offeredOwner == null ? ownerBetween : offeredOwner;
+        return offered == null ? owner : offered;
     }
 
     private final class MirrorLane extends Lane {

@@ -91,7 +91,10 @@ final class Planner {
         boolean leaves = false;
         for (int index = 0; index < ends.size(); index++) {
             Lane lane = index < step.uses() ? view.finder.lane(step.end(index), step.choice(index)) : null;
-            leaves |= ((MirrorEnd) ends.get(index)).leaveToChild(lane);
+            leaves |= ((MirrorEnd) ends.get(index)).awaitsChild(lane);
+        }
+        if (leaves) {
+            MirrorEnd.leaveToChild(ends.stream().map(MirrorEnd.class::cast).toList());
         }
         return leaves;
     }

@@ -64,9 +64,8 @@ final class Subtree {
                 }
                 ((MirrorEnd) mirror.ends.get(end.getEnd())).update(end);
                 Piece chosen = piece(end.getShard());
-                // A shortcut does not pass the fragments whose steps these are.
-                if (end.getBusy() && chosen != null && chosen.throughChild == mirror) {
-                    ((MirrorEnd) chosen.ends.get(end.getEnd())).noteBusy();
+                if (chosen != null && chosen.throughChild == mirror) {
+                    ((MirrorEnd) chosen.ends.get(end.getEnd())).hearFromChild(end, mirror.route);
                 }
             }
         }
@@ -121,7 +120,7 @@ final class Subtree {
     private static void unpair(Piece mirror) {
         if (mirror.throughChild != null) {
             mirror.throughChild = null;
-            mirror.ends.forEach(end -> ((MirrorEnd) end).takeBack());
+            mirror.ends.forEach(end -> ((MirrorEnd) end).forgetChild());
         }
     }
 

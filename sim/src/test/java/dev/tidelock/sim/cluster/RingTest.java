@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a ring of shards, a step between two neighbours waits for no other. Item n goes to the output of shard n. */
 class RingTest {
@@ -80,6 +81,13 @@ class RingTest {
 
             assertThat(writers).as("%s", near).allMatch(writer -> writer.longestGapMillis(startMillis) < 5000);
         }
+    }
+
+    /** The root is nearer to the shared end than the fragment that decides the older step. */
+    @ParameterizedTest
+    @ValueSource(longs = {518, 1806, 1997})
+    void aShortcutStarvesNoStepOfTheChild(long seed) {
+        assertThat(new Rivalry(seed).starved()).isEmpty();
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
