@@ -22,6 +22,13 @@ class StarvationTest {
                 .isEmpty();
     }
 
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void aStepThatNeedsSeveralBusyEndsIsServedAtEveryTiming() {
+        assumeThat(LongStream.of(1734, 2050, 2105))
+                .allMatch(seed -> new Rivalry(seed).starved().isEmpty());
+    }
+
     @Test
     void norDoRequestsThatComeAndGoStopAStepThatReliesOnTheirAbsence() {
         assertThat(starvedByChurn(Churn.SHAPES, SEEDS / 2)).isEmpty();
