@@ -3,6 +3,7 @@
 No server dies, also not after a crash of all. Then the load can be undeployed, and neighbours' items can be taken.
 
 `--load` names loads, with commas between them, that run together. `--load none` leaves the trigger out.
+Those that `--late` names start 10 s after the others, which they would otherwise keep from getting in.
 """
 
 import resource
@@ -164,7 +165,7 @@ def idle_streams(c: Cluster) -> object:
     return 30 * len(calls)
 
 
-def idle_connections(c: Cluster) -> object:
+def idle_connections(c: Cluster, ending: bytes = b"") -> object:
     host, port = c.servers[0].http.removeprefix("http://").split(":")
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -172,10 +173,26 @@ def idle_connections(c: Cluster) -> object:
     with ExitStack() as sockets:
         while count < min(9000, most // 2) and now() < end and not c.dead():
             connection = sockets.enter_context(socket.create_connection((host, int(port)), 10))
-            connection.sendall(b"POST /v1/status HTTP/1.1\r\nAuthorization: Bearer " + b"x" * 30_000)
+            connection.sendall(b"POST /v1/status HTTP/1.1\r\nAuthorization: Bearer " + b"x" * 30_000 + ending)
             count += 1
         time.sleep(5)
     return count
+
+
+def long_headers(c: Cluster) -> object:
+    """The same connections finish their headers, and send no body."""
+    return idle_connections(c, b"\r\nContent-Length: 2\r\n\r\n")
+
+
+def full_shards(c: Cluster) -> object:
+    """Every shard's buffers fill, and more puts wait behind them."""
+    for n in range(3):
+        c.deploy(f"hoard{n}", "(in[1..8], out[1..8]) { for i = 1..8 fifo<1000>(in[i], out[i]) }", c.site_of(n))
+    writers = [each for n in range(3) for each in streams(c, f"hoard{n}", [f"in[{port}]" for port in range(1, 9)])]
+    for seq in range(1, 41):
+        for writer in writers:
+            writer.send(puts(seq, [b'"' + b"x" * 200_000 + b'"']))
+    return heard(writers, 30)
 
 
 def waiting_puts(c: Cluster) -> object:
@@ -205,16 +222,16 @@ def names(c: Cluster) -> object:
     return erased
 
 
-def rounds(c: Cluster) -> object:
+def rounds(c: Cluster, fan: int = 16, way_in: str = "fifo1") -> object:
     """Many connectors copy an item into steps across a cut."""
-    each = 'fifo1(in, a[i]) transformer<"[value]">(a[i], b[i]) sync(b[i], out[i])'
+    each = way_in + '(in, a[i]) transformer<"[value]">(a[i], b[i]) sync(b[i], out[i])'
     here, there = (c.servers[n].site for n in (0, 1))
     rules = [{"nodes": "out*", "site": there}, {"nodes": "*", "site": here}]
-    c.deploy("cut", f"(in, out[1..16]) {{ for i = 1..16 {{ {each} }} }}", dumps(rules))
+    c.deploy("cut", f"(in, out[1..{fan}]) {{ for i = 1..{fan} {{ {each} }} }}", dumps(rules))
     connector = c.call("describe", {"connector": "cut"}).check().body["connector"]
     cut = [name for n in range(40) if deploy(c, name := f"cut{n}", connector, placement=rules) == "OK"]
     channel = connect(c.servers[c.leader("cut", "out[1]")].address)
-    readers = [Stream(channel, f"{name}/out[{n}]", "reader") for name in cut for n in range(1, 17)]
+    readers = [Stream(channel, f"{name}/out[{n}]", "reader") for name in cut for n in range(1, fan + 1)]
     for reader in readers:
         reader.send(takes(1, 1))
     time.sleep(2)
@@ -223,6 +240,11 @@ def rounds(c: Cluster) -> object:
     for writer in writers:
         writer.send(puts(1, [b'"' + b"x" * 900_000 + b'"']))
     return heard(readers + writers, 20)
+
+
+def wide_rounds(c: Cluster) -> object:
+    """The same with all copies in one step, which is just within the limit for the heap."""
+    return rounds(c, 64 if str(c.heap).endswith("g") else 9, "sync")
 
 
 def moves(c: Cluster) -> object:
@@ -252,6 +274,8 @@ LOADS: list[Callable[[Cluster], object]] = [
     rejections,
     idle_streams,
     idle_connections,
+    long_headers,
+    full_shards,
     waiting_puts,
     names,
     rounds,
@@ -259,16 +283,22 @@ LOADS: list[Callable[[Cluster], object]] = [
 ]
 
 
+def after(seconds: float, load: Callable[[], object]) -> object:
+    time.sleep(seconds)
+    return load()
+
+
 def case() -> Verdict:
-    args = options(load=",".join(load.__name__ for load in LOADS), servers=3, heap="256m")
-    known = {load.__name__: load for load in LOADS}
+    args = options(load=",".join(load.__name__ for load in LOADS), late="", servers=3, heap="256m")
+    known = {load.__name__: load for load in [*LOADS, wide_rounds]}
     loads = [known[name] for name in args.load.split(",") if name != "none"]
     with Cluster(args.servers, heap=args.heap) as c:
         c.cli("balancer", "off").check()
         queues = [c.queue_on(server) for server in range(3)]
         for queue in queues:
             c.put(f"{queue}/in", "neighbour", 1, "precious").check()
-        running = [background(partial(load, c)) for load in loads]
+        delays = [10 * (load.__name__ in args.late.split(",")) for load in loads]
+        running = [background(partial(after, delay, partial(load, c))) for delay, load in zip(delays, loads)]
         items = []
         until(lambda: c.dead() or all(future.done() for future in running), 55 + 2 * len(loads))
         died = c.dead()
@@ -282,7 +312,9 @@ def case() -> Verdict:
             status = background(lambda: c.call("status", {})).result().body
             for name in {connector["name"] for connector in status.get("connectors", [])} - set(queues):
                 require(until(partial(undeploy, c, name), 60), f"{name} cannot be undeployed")
-            items = [item for queue in queues for item in c.drain(f"{queue}/out")[0]]
+            drained = [c.drain(f"{queue}/out") for queue in queues]
+            say("the neighbours' last takes:", [last for _, last in drained])
+            items = [item for taken, _ in drained for item in taken]
             died = c.dead()
         c.explain_deaths()
     return not died and items == ["precious"] * 3, f"{died} servers died; the neighbours got {len(items)} of 3 items"

@@ -8,7 +8,7 @@
 some other end. And the limit, half a shard's share, was lower than the heaps required: 64 MiB took 1.5 GB.
 
 **Fix.** The automaton notes each step that it passes over (`OversizeSteps`). `why` answers from the note if its ends still stand as they did, and so does not compute the results again.
-When the limit grows, every region runs, and one with notes searches afresh. The limit is now a fifteenth of the heap, so 1 GiB allows all 64 MiB.
+When the limit grows, every region runs, and one with notes searches afresh. The limit is now a thirteenth of the heap past 128 MiB, so 1 GiB allows all 64 MiB.
 
 **The same mistake elsewhere.** The search behind `why` kept its results without a shelf, so many questions at once could fill the heap. It takes one now.
 

@@ -23,11 +23,37 @@ need larger heaps to be deployed. A shard with very many tombstones forgets name
 
 **Not chosen.** Counting tombstones with clients would have turned new clients away for good, since nothing removes one.
 
-## Still open
+## The loads together
 
-Each load passes alone, but a server dies when `cancels`, `rejections`, `idle_streams`, `waiting_puts`, `names` and `moves` run together, and when all do.
-Just before one such death the server held 76,797 streams, though its limit is 16,384. A stream is refused only once it is built, and nothing seems to bound those that wait for their
-refusal to be written. That is not confirmed, and no fix has been tried. There are two more suspects. The limits are separate fractions of the heap, whose sum can pass it.
-And rejections are counted only once they reach their stream, not while they wait for a commit or a network thread.
+Each load passed alone, but servers died when several ran together. Each cause was found by adding up a heap dump along the shortest paths from its roots.
 
-These grow slowly and have no limit: the catalog's row for each name that was ever deployed, and its leader's note of each name that a call has mentioned in its term.
+| What the dump held | Cause | Fix |
+|---|---|---|
+| 84,374 `PortStream`s, of which 16,334 were served | gRPC keeps a stream until both sides have closed it, so a refusal freed nothing. Calls of unknown methods, and admin calls without a request, did the same. | `StreamQuota` counts every HTTP/2 stream. Past a bound, a connection is not read until its unserved ones are reset. |
+| 44 answers to `describe` in the making, and 30 MB of expressions that no region used | Only the number of admin calls was limited, and the cache of expressions had 40 MB whatever the heap. | `ReadingRoom`. The caches of expressions and definitions are soft. |
+| A deadlock check of 58 MB, beside 60 MB of streams and 100 MB of connectors and items | The limits were separate fractions of the heap, and added up to over twice its size. | `Commons`: clients, questions and deploys share what connectors and shards leave. |
+| Found steps that waited for room in rounds | Each connector could keep one of any size, and a search gave up its shelf before the engine had its result. | A shard keeps one step's worth, and drops the rest. The shelf is kept until the engine has the result. |
+| 150 MB of steps that had fired | A region that queued for its next search kept the patience of its last search aside, and through it that search's step. | A search lets go of it. |
+| A plan of 300,000 nodes | Checking was weighed by ports and channels only. | Nodes count. |
+
+These were found by reading, or by the soak's own calls failing:
+
+| What had no bound | Fix |
+|---|---|
+| Rejections that wait for a commit | Past 65,536 the shard takes no input until the commit. |
+| The decoder's room for an HTTP connection's longest headers, and its pipelined requests | Such a connection counts as several (`Bulk`). |
+| Requests that stall halfway, which kept all other clients from connecting | They make way like idle connections. |
+| The catalog's row for each undeployed name | It counts with the connectors, so deploys are refused before it fills a heap. |
+| The catalog leader's note of each name that a call has mentioned | It keeps 4,096, and treats calls from before a dropped one as overtaken. |
+
+**Tests.** `ConnectionStreamsTest`, `CommonsTest`, `ReadingRoomTest`, `BulkTest`, `ArrivalsTest`; `JobsTest.aJobKeepsItsShelf…`; `MemoryTest.largeStepsThatFind…`; `EffortTest`; `EngineHostTest.anEngineTakesNoMore…`; `FootprintTest`: `nodesWithout…`, `theRecordsOf…`.
+The soak has two more loads, and `--late`, since the hoarders kept the other loads from getting in.
+
+**Wrong guess.** The refused streams were thought to wait for their refusals to be written. Those had been written.
+
+**Not chosen.** Admitting by the heap's measured use needs a full collection to tell garbage from data. Smaller fixed fractions would have lowered limits that ordinary uses reach one at a time.
+Deleting old names' rows would break deltas and restores, which rely on rows staying.
+
+**Cost.** A large deploy can be turned away while clients fill a server, and clients get a quarter of their limits while a deploy fills it. Large questions take turns. Undeployed names use up room for connectors.
+
+**What is not reserved.** The sum is still no proof. Connectors can grow after clients have taken the shared half, and the assured quarters, one large evaluation and steps under way lie outside it.

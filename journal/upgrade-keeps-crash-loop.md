@@ -16,5 +16,5 @@ where one item that stays would keep a whole file.
 
 **Tests.** `ShardMachineTest.aCopyKeepsOnDiskWhatDoesNotFitItsHeap`, `OverflowFilesTest`.
 
-**Cost.** A follower counts its values once for each share of bytes that it applies. A leader reads stowed items on its shard's thread. Each stowed item still takes about 90 bytes of heap, so this does not
+**Cost.** A copy counts its values once for each share of bytes that it applies. A leader reads stowed items on its shard's thread. Each stowed item still takes about 90 bytes of heap, so this does not
 help against millions of tiny ones.

@@ -34,6 +34,8 @@ final class Effort {
     void endSearch() {
         keep(0);
         searching = false;
+        // It may refer to the step that was found.
+        patience = Patience.ENDLESS;
     }
 
     /** A search keeps so many bytes of results. While they are many, it needs a shelf. */

@@ -56,6 +56,7 @@ public final class Expressions {
 
     private static final Cache<Source, Expression> COMPILED = CacheBuilder.newBuilder()
             .maximumWeight(MAX_CACHED_BYTES)
+            .softValues()
             .weigher((Source source, Expression _) -> heapBytes(source.expression()))
             .build();
 

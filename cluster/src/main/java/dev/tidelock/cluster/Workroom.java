@@ -49,6 +49,7 @@ public final class Workroom {
 
     private void enter(int bytes, int kibibytes) {
         long others = jsonBytes.getAndAdd(bytes);
+        Commons.OF_PROCESS.count(bytes);
         try {
             boolean mayWait = bytes <= SMALL_BYTES || others == 0 || others + bytes <= mostJsonBytes;
             if (!freeKibibytes.tryAcquire(kibibytes, mayWait ? PATIENCE.toNanos() : 0, TimeUnit.NANOSECONDS)) {
@@ -59,6 +60,7 @@ public final class Workroom {
             throw Waiting.interrupted();
         } finally {
             jsonBytes.addAndGet(-bytes);
+            Commons.OF_PROCESS.count(-bytes);
         }
     }
 }

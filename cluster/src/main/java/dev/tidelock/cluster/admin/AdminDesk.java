@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 /** Takes an operator's requests at this server. Changes go to the catalog's leader; questions go to the shards. */
 public final class AdminDesk implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
+    private static final Duration ROOM_PATIENCE = Duration.ofSeconds(20);
     private static final Duration TOP_PATIENCE = Duration.ofSeconds(4);
     private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
     /** Beyond this many, the catalog's leader asks the servers for their status: it has connections to all already. */
@@ -54,6 +55,11 @@ public final class AdminDesk implements ClusterAdmin {
     private final LeaderCalls leaderCalls;
     private final Inspector inspector;
     private final DeployCheck deployCheck;
+    private final ReadingRoom details;
+
+    /** Apart, so that the cluster's status never waits for questions about a large connector. */
+    private final ReadingRoom surveys;
+
     private final Supplier<AdminCall> call;
 
     public AdminDesk(
@@ -66,6 +72,8 @@ public final class AdminDesk implements ClusterAdmin {
         this.leaderCalls = leaderCalls;
         inspector = new Inspector(calls, leaderCalls, leaders);
         deployCheck = new DeployCheck();
+        details = new ReadingRoom(Runtime.getRuntime().maxMemory(), ROOM_PATIENCE);
+        surveys = new ReadingRoom(Runtime.getRuntime().maxMemory(), ROOM_PATIENCE);
         call = AdminCall::fresh;
     }
 
@@ -78,6 +86,8 @@ public final class AdminDesk implements ClusterAdmin {
         leaderCalls = desk.leaderCalls;
         inspector = desk.inspector;
         deployCheck = desk.deployCheck;
+        details = desk.details;
+        surveys = desk.surveys;
         call = () -> only;
     }
 
@@ -133,6 +143,10 @@ public final class AdminDesk implements ClusterAdmin {
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                         .toList()
                 : List.of(catalog.requireDeployed(request.connector()));
+        return surveys.survey(catalog, () -> status(catalog, deployments, request.connector() != null));
+    }
+
+    private Status.Reply status(Catalog catalog, List<Deployment> deployments, boolean inDetail) {
         List<String> servers = Stream.concat(
                         catalog.members().stream()
                                 .map(enrolment -> enrolment.server().id()),
@@ -144,7 +158,7 @@ public final class AdminDesk implements ClusterAdmin {
         Census census = agent == null
                 ? Census.take(catalog, calls, servers, withFills)
                 : Census.takeThrough(agent, catalog, calls, servers, withFills);
-        return census.status(self, deployments, request.connector() != null);
+        return census.status(self, deployments, inDetail);
     }
 
     @Override
@@ -179,13 +193,15 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Inspect.Reply inspect(Inspect request) {
-        return inspector.inspect(sureOf(request.connector()).requireDeployed(request.connector()), request);
+        Deployment deployment = sureOf(request.connector()).requireDeployed(request.connector());
+        return details.detail(deployment, () -> inspector.inspect(deployment, request));
     }
 
     @Override
     public Describe.Reply describe(Describe request) {
         Catalog catalog = sureOf(request.connector());
-        return inspector.describe(catalog, catalog.requireDeployed(request.connector()));
+        Deployment deployment = catalog.requireDeployed(request.connector());
+        return details.detail(deployment, () -> inspector.describe(catalog, deployment));
     }
 
     @Override

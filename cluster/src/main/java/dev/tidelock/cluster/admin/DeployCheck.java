@@ -2,6 +2,7 @@ package dev.tidelock.cluster.admin;
 
 import com.google.common.hash.Hashing;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.control.Controller;
@@ -37,6 +38,11 @@ final class DeployCheck {
                 request.connector(),
                 expressionBytes,
                 Runtime.getRuntime().maxMemory());
+        return Commons.OF_PROCESS.work(
+                Footprint.toPlan(request.connector()) + expressionBytes, () -> checkMeaning(request));
+    }
+
+    private Controller.Checked checkMeaning(Deploy request) {
         String meaning = digest(withoutOrigins(request.connector()));
         if (!request.force()) {
             deadlocks.require(request.name(), request.connector(), meaning);

@@ -58,6 +58,7 @@ final class Inspector {
     // A console asks again every second, and a layout's definition never changes.
     private final Cache<Long, Definition> definitions = CacheBuilder.newBuilder()
             .maximumSize(4)
+            .softValues()
             .expireAfterAccess(Duration.ofMinutes(1))
             .build();
 

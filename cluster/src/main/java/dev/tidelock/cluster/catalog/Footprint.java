@@ -22,9 +22,14 @@ public final class Footprint {
     private static final int END_BYTES = 1600;
     private static final int CHANNEL_BYTES = 1200;
 
+    // What every server keeps for good of a connector that has been undeployed, and of each port with outcomes.
+    private static final int NAME_BYTES = 2500;
+    private static final int CLOSED_PORT_BYTES = 400;
+
     // What checking and planning take.
     private static final int PLANNED_PORT_BYTES = 2000;
     private static final int PLANNED_CHANNEL_BYTES = 800;
+    private static final int PLANNED_NODE_BYTES = 500;
 
     /** Every server knows where each port and buffer is, which takes about this part of the whole. */
     private static final int LAYOUT_SHARE = 20;
@@ -35,6 +40,8 @@ public final class Footprint {
     private final Catalog catalog;
     private final Map<Integer, Long> byShard = new HashMap<>();
     private long all;
+    private long namesBytes;
+    private int names;
 
     public Footprint(Catalog catalog) {
         this.catalog = catalog;
@@ -57,10 +64,18 @@ public final class Footprint {
     }
 
     public static void requireRoomToPlan(String name, Connector connector, long expressionBytes, long heapBytes) {
-        long bytes = (long) PLANNED_PORT_BYTES * connector.ports().size()
-                + (long) PLANNED_CHANNEL_BYTES * connector.channels().size()
-                + expressionBytes;
-        requireRoom(name + " is too large: checking it would take", bytes, heapBytes);
+        requireRoom(name + " is too large: checking it would take", toPlan(connector) + expressionBytes, heapBytes);
+    }
+
+    /** Without its expressions. */
+    public static long toPlan(Connector connector) {
+        // A port's or a channel's figure includes a node.
+        int furtherNodes = connector.nodes().size()
+                - connector.ports().size()
+                - connector.channels().size();
+        return (long) PLANNED_NODE_BYTES * Math.max(0, furtherNodes)
+                + (long) PLANNED_PORT_BYTES * connector.ports().size()
+                + (long) PLANNED_CHANNEL_BYTES * connector.channels().size();
     }
 
     /** Refuses an edit that begins a deploy, a change or a move for which some server has no room. Any other must go on. */
@@ -73,7 +88,8 @@ public final class Footprint {
                     .distinct()
                     .filter(server -> grown.on(server) > old.on(server))
                     .forEach(server -> requireRoom(
-                            "with " + next.name() + ", the connectors on server " + server + " would take",
+                            "with " + next.name() + ", the connectors on server " + server + grown.namesInWords()
+                                    + " would take",
                             grown.on(server),
                             heapBytes));
         });
@@ -84,7 +100,13 @@ public final class Footprint {
                 .filter(shard -> shard.holders().contains(server))
                 .mapToLong(shard -> byShard.getOrDefault(shard.id(), 0L))
                 .sum();
-        return own + Math.max(0, all - own) / LAYOUT_SHARE;
+        return own + Math.max(0, all - own) / LAYOUT_SHARE + namesBytes;
+    }
+
+    private String namesInWords() {
+        return namesBytes < 1 << 20
+                ? ""
+                : " and the records of " + names + " undeployed names (" + (namesBytes >> 20) + " MiB)";
     }
 
     /** A cell counts with its channel, since a layout does not list it. */
@@ -114,6 +136,12 @@ public final class Footprint {
 
     /** Both layouts of a change, and both places of a move, are in memory for a moment. */
     private void add(Deployment deployment) {
+        if (deployment.stage() == Deployment.Stage.STOPPED) {
+            names++;
+            namesBytes += NAME_BYTES
+                    + (long) CLOSED_PORT_BYTES
+                            * deployment.layout().closedPorts().size();
+        }
         Map<Integer, Long> parts = PARTS.getUnchecked(deployment.layout());
         parts.forEach(this::add);
         if (deployment.other() != null) {

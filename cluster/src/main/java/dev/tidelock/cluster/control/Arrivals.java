@@ -5,11 +5,12 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.catalog.RecentCall;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** When the latest calls about each subject reached the cluster, on the clock of the catalog's leader. */
@@ -32,10 +33,13 @@ final class Arrivals {
         }
     }
 
-    private final Map<String, List<Arrival>> bySubject = new HashMap<>();
+    static final int MOST_SUBJECTS = 4096;
 
-    /** Stands for the calls that the catalog no longer kept when this term began. */
-    private final List<Arrival> forgotten;
+    /** The one that was called longest ago comes first. */
+    private final SequencedMap<String, List<Arrival>> bySubject = new LinkedHashMap<>();
+
+    /** Stands for the calls that the catalog no longer kept when this term began, and for subjects dropped since. */
+    private List<Arrival> forgotten;
 
     /** An earlier leader's call had arrived by the time that this server heard of it, as {@code heardNanos} tells. */
     Arrivals(List<RecentCall> inherited, LongUnaryOperator heardNanos) {
@@ -53,9 +57,17 @@ final class Arrivals {
     }
 
     void add(String subject, Arrival arrival) {
-        List<Arrival> latest = bySubject.computeIfAbsent(subject, _ -> new ArrayList<>(1));
+        List<Arrival> latest = bySubject.getOrDefault(subject, new ArrayList<>(1));
+        bySubject.putLast(subject, latest);
         // This one overtakes whatever those did.
         latest.removeIf(other -> arrival.nanos - other.nanos >= TOGETHER_NANOS);
         latest.add(arrival);
+        if (bySubject.size() > MOST_SUBJECTS) {
+            forgotten = Stream.concat(forgotten.stream(), bySubject.pollFirstEntry().getValue().stream())
+                    .max((one, other) -> Long.signum(one.nanos - other.nanos))
+                    .map(last -> new Arrival(last.nanos, null))
+                    .stream()
+                    .toList();
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.api.Balance;
@@ -12,6 +13,7 @@ import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Changes.Subject;
 import dev.tidelock.cluster.rpc.Calls;
@@ -113,7 +115,9 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 DEPLOY,
                 checked -> Subject.connector(checked.request().name()),
-                (term, checked) -> term.deployer().deploy(checked.request(), checked.digest()));
+                (term, checked) -> Commons.OF_PROCESS.work(
+                        Footprint.toPlan(checked.request().connector()),
+                        () -> term.deployer().deploy(checked.request(), checked.digest())));
         serveChange(
                 UNDEPLOY,
                 request -> Subject.connector(request.name()),

@@ -23,7 +23,9 @@ record HeapShare(int copies, long heapBytes) {
     private static final long ROOM_FOR_ONE_READER = Limits.KEPT_BYTES + Limits.KEPT_BYTES / 4;
 
     /** A step's values are copied on their way to the disks, and each of a server's shards may have one under way. */
-    private static final int STEPS_PER_COPY = 5;
+    private static final int STEPS_PER_COPY = 4;
+
+    private static final long ROOM_FOR_EVALUATING = 128 << 20;
 
     static HeapShare of(int shard, Catalog catalog, long heapBytes) {
         Multiset<String> copies = HashMultiset.create();
@@ -52,7 +54,7 @@ record HeapShare(int copies, long heapBytes) {
 
     /** For what one step's expressions make. */
     long stepBytes() {
-        return heapBytes / STEPS_PER_COPY / Math.max(Shard.COPIES, copies);
+        return (heapBytes - ROOM_FOR_EVALUATING) / (1 + STEPS_PER_COPY * Math.max(Shard.COPIES, copies));
     }
 
     private static long connectorBytes(int shard, Catalog catalog) {

@@ -3,8 +3,11 @@ package dev.tidelock.cluster.shard;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.Host;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +20,8 @@ import java.util.function.Consumer;
  */
 final class Jobs {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final Duration POLL = Duration.ofMillis(50);
 
     /** The largest evaluation takes about an eighth of this. */
     private static final long HEAP_BYTES_PER_ROOM = 1L << 30;
@@ -47,17 +52,28 @@ final class Jobs {
     }
 
     private void run(Host.Job job, Slices slices) {
+        CountDownLatch takenIn = new CountDownLatch(1);
         slices.begin();
         try {
             job.run(slices);
-            input.accept(job::finish);
+            input.accept(() -> {
+                takenIn.countDown();
+                job.finish();
+            });
         } catch (RuntimeException | Error e) {
             // It ends the term, as it would have within a turn.
+            takenIn.countDown();
             input.accept(() -> {
                 throw e;
             });
         } finally {
             slices.end();
+        }
+        // Or large results would pile up before an engine that is behind.
+        while (slices.shelfIsDue) {
+            if (Uninterruptibles.awaitUninterruptibly(takenIn, POLL) || ended.getAsBoolean()) {
+                slices.settleShelf();
+            }
         }
     }
 
@@ -92,6 +108,9 @@ final class Jobs {
         private final Shares shares;
         private long endNanos;
 
+        /** A shelf goes back only if the job goes on, or once the engine has its result. */
+        private boolean shelfIsDue;
+
         Slices(Shares shares) {
             this.shares = shares;
         }
@@ -104,6 +123,7 @@ final class Jobs {
         @Override
         @SuppressWarnings("ThreadPriorityCheck") // Only this makes a busy virtual thread give up its carrier.
         public boolean runsOut(long aheadNanos) {
+            settleShelf();
             if (EngineHost.nowNanos() >= endNanos) {
                 end();
                 Thread.yield();
@@ -115,6 +135,7 @@ final class Jobs {
         /** It waits without its core, which those who have the rooms need. */
         @Override
         public void takeRoom() {
+            settleShelf();
             end();
             shares.room.take();
             begin();
@@ -127,6 +148,7 @@ final class Jobs {
 
         @Override
         public void takeShelf() {
+            settleShelf();
             end();
             shares.shelf.take();
             begin();
@@ -134,7 +156,14 @@ final class Jobs {
 
         @Override
         public void returnShelf() {
-            shares.shelf.giveBack();
+            shelfIsDue = true;
+        }
+
+        void settleShelf() {
+            if (shelfIsDue) {
+                shelfIsDue = false;
+                shares.shelf.giveBack();
+            }
         }
 
         void end() {

@@ -1,12 +1,14 @@
 package dev.tidelock.cluster.shard;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.rpc.Deadline;
@@ -152,6 +154,7 @@ public final class Steward implements AutoCloseable {
             }
             copies.startAssigned(catalog, confirmed);
             copies.all().forEach(Copy::shareHeap);
+            Commons.OF_PROCESS.setConnectorBytes(new Footprint(catalog).on(self));
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
                     && (housed || !new Staffing(catalog).isWaiting(self));

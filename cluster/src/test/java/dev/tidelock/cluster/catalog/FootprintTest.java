@@ -18,6 +18,7 @@ import dev.tidelock.model.Value;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FootprintTest {
@@ -72,6 +73,25 @@ class FootprintTest {
         Footprint.requireRoomToPlan("wide", widest, 0, 8 * HEAP);
         assertThatThrownBy(() -> Footprint.requireRoomToPlan("wide", widest, 0, HEAP))
                 .hasMessageContainingAll("wide is too large", "limit");
+    }
+
+    @Test
+    void nodesWithoutChannelsCount() {
+        var bare = new Connector(Collections.nCopies(300_000, "n"), List.of(), List.of());
+        assertThatThrownBy(() -> Footprint.requireRoomToPlan("bare", bare, 0, HEAP / 4))
+                .hasMessageContaining("bare is too large");
+    }
+
+    @Test
+    void theRecordsOfUndeployedNamesCount() {
+        Layout retired = first.retired();
+        Catalog used = Catalogs.edited(
+                with(new Deployment("first", Stage.STOPPED, retired, null)),
+                edit -> IntStream.range(0, 5000)
+                        .forEach(number -> edit.put(new Deployment("old" + number, Stage.STOPPED, retired, null))));
+        Deployment small = new Deployment("next", Stage.INSTALLING, layout(1, 1, 0), null);
+        requireRoom(used, small, HEAP);
+        assertThatThrownBy(() -> requireRoom(used, small, 20 << 20)).hasMessageContaining("5001 undeployed names");
     }
 
     @Test

@@ -6,7 +6,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.Host;
 import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -24,6 +27,25 @@ class JobsTest {
         public void finish() {
             finished.countDown();
         }
+    }
+
+    @Test
+    void aJobKeepsItsShelfUntilTheEngineHasItsResult() throws InterruptedException {
+        BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+        Jobs jobs = new Jobs(() -> false, inbox::add);
+        Consumer<Patience> large = patience -> {
+            patience.takeShelf();
+            patience.returnShelf();
+        };
+        jobs.start(1, new Job(large, new CountDownLatch(1)));
+        jobs.start(1, new Job(large, new CountDownLatch(1)));
+
+        Runnable first = inbox.take();
+        Runnable early = inbox.poll(200, TimeUnit.MILLISECONDS);
+        first.run();
+
+        assertThat(early).isNull();
+        inbox.take().run();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidelock.engine.negotiate;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.Host;
@@ -10,6 +11,9 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Turnstile;
+import dev.tidelock.model.Value;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,7 @@ final class Finder {
     private boolean slow;
     private boolean cancelled;
     private long searchedWithinBytes;
+    private long parkedBytes;
     private @Nullable Aside<Found> search;
 
     /** What the latest search read, if it was made aside. */
@@ -68,6 +73,7 @@ final class Finder {
         }
         if (unchecked) {
             unchecked = false;
+            unpark();
             place.leave();
             if (requireNonNull(snapshot).stillAllows(step)) {
                 return true;
@@ -156,6 +162,38 @@ final class Finder {
                 > LITTLE_BYTES;
     }
 
+    /** Returns whether the shard has room to keep a step that cannot fire yet. */
+    private boolean park() {
+        if (parkedBytes == 0) {
+            Set<Value> values = Sets.newIdentityHashSet();
+            IntStream.range(0, step.uses())
+                    .mapToObj(step::value)
+                    .filter(Objects::nonNull)
+                    .forEach(values::add);
+            long bytes = values.stream().mapToLong(Value::size).sum();
+            parkedBytes = region.part.budget.tryPark(bytes) ? bytes : 0;
+        }
+        return parkedBytes > 0;
+    }
+
+    private void unpark() {
+        region.part.budget.unpark(parkedBytes);
+        parkedBytes = 0;
+    }
+
+    /** As after an outdated search, the automaton finds it again. */
+    private void dropStep() {
+        region.context.count(Counter.OUTDATED_SEARCHES);
+        unchecked = false;
+        unpark();
+        snapshot = null;
+        step = new Step();
+        place.leave();
+        if (!cancelled) {
+            region.schedule();
+        }
+    }
+
     private void cancelIfPointless() {
         if (search != null && snapshot != null) {
             if (!region.part.isRunning() || snapshot.isDeserted()) {
@@ -163,10 +201,14 @@ final class Finder {
             } else {
                 watch.schedule();
             }
-        } else if (unchecked && !cancelled && region.part.isRunning() && holdsMuch()) {
-            watch.schedule();
+        } else if (unchecked && holdsMuch()) {
+            if (!cancelled && region.part.isRunning() && park()) {
+                watch.schedule();
+            } else {
+                dropStep();
+            }
         } else if (!place.isWaiting()) {
-            // A region that may not fire for now keeps no other from searching, unless such steps would fill the heap.
+            // A region that may not fire for now keeps no other from searching.
             place.leave();
         }
     }

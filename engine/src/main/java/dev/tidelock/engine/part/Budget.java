@@ -39,6 +39,7 @@ public final class Budget {
     private static final int LIMITS_INHERITED = 3;
 
     private static final int TOMBSTONE_BYTES = 48;
+    private static final long SMALL_STEP_BYTES = 64 << 10;
     private static final long LEAST_STEP_BYTES = 4L * Limits.VALUE_BYTES;
 
     /** Room comes an item at a time, and is offered to all who wait once in this time. */
@@ -79,6 +80,7 @@ public final class Budget {
     private long lentBytes;
     private long tombstones;
     private long allowedStepBytes;
+    private long parkedBytes;
     private long limitBytes = Long.MAX_VALUE;
     private long requestLimitBytes = Long.MAX_VALUE;
     private long notchBytes = Long.MAX_VALUE;
@@ -117,6 +119,17 @@ public final class Budget {
     /** What one step may add. It cannot be held back halfway, and is copied several times on its way to the disks. */
     public long stepBytes() {
         return Math.clamp(Math.max(allowedStepBytes, limitBytes / 2), LEAST_STEP_BYTES, Step.MOST_BYTES);
+    }
+
+    /** Steps that are found and cannot fire yet may hold as much together as one may add. A small one is always kept. */
+    public boolean tryPark(long valueBytes) {
+        boolean fits = valueBytes <= SMALL_STEP_BYTES || parkedBytes == 0 || parkedBytes + valueBytes <= stepBytes();
+        parkedBytes += fits ? valueBytes : 0;
+        return fits;
+    }
+
+    public void unpark(long valueBytes) {
+        parkedBytes -= valueBytes;
     }
 
     /** Whether the shard is so far past its limit that not even items which another shard has accepted should come. */

@@ -57,7 +57,7 @@ public final class CommittedState implements ShardState {
     @Override
     public void applyOwn(Turn turn) {
         requireNonNull(((TurnResult) turn).written()).replay(store::apply);
-        spill.loseCount();
+        spill.review(store, requireNonNull(turn.record()).size());
     }
 
     @Override

@@ -20,11 +20,6 @@ public final class Spill {
         this.overflow = overflow;
     }
 
-    /** The store has got values that nobody here has counted, as a leader's does. */
-    public void loseCount() {
-        roomBytes = 0;
-    }
-
     /** The store has applied a record of this size. */
     public void review(Store store, int recordBytes) {
         roomBytes -= recordBytes;

@@ -3,6 +3,7 @@ package dev.tidelock.server.admin;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterAdmin;
+import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
@@ -101,11 +102,12 @@ public final class AdminApi implements AutoCloseable {
             Supplier<ByteString> work = () -> method.call(json, pass.grants(), cluster.during(call));
             if (method.type() == Deploy.class) {
                 return deploys.run(json.size(), () -> {
+                    long bytes = AdminJson.heapBytes(json);
                     Footprint.requireRoom(
                             "the connector is too large: reading it would take",
-                            AdminJson.heapBytes(json),
+                            bytes,
                             Runtime.getRuntime().maxMemory());
-                    return work.get();
+                    return Commons.OF_PROCESS.work(bytes, work);
                 });
             }
             if (json.size() > SMALL_REQUEST_BYTES) {

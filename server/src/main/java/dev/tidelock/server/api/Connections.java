@@ -2,6 +2,7 @@ package dev.tidelock.server.api;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.tidelock.cluster.Commons;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,8 +25,10 @@ public final class Connections extends ChannelInboundHandlerAdapter {
 
     private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
 
-    /** A connection that holds nothing takes up to a quarter of this. */
-    private static final long HEAP_BYTES_EACH = 32 << 10;
+    /** The most that a connection takes while it holds nothing. One that takes more needs more places. */
+    public static final long PLACE_BYTES = 8 << 10;
+
+    private static final long HEAP_BYTES_EACH = 4 * PLACE_BYTES;
 
     private static final long FEWEST_SPARE_FILES = 384;
     private static final long SMALLEST_LIMIT = 64;
@@ -37,7 +40,7 @@ public final class Connections extends ChannelInboundHandlerAdapter {
     private final SequencedSet<Channel> idle = new LinkedHashSet<>();
     private int open;
 
-    Connections(LongSupplier limit) {
+    public Connections(LongSupplier limit) {
         this.limit = limit;
     }
 
@@ -47,7 +50,10 @@ public final class Connections extends ChannelInboundHandlerAdapter {
                 : Long.MAX_VALUE;
         long spare = Math.max(FEWEST_SPARE_FILES, files / 8);
         return Math.max(
-                SMALLEST_LIMIT, Math.min(files - spare, Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH));
+                SMALLEST_LIMIT,
+                Math.min(
+                        files - spare,
+                        Commons.OF_PROCESS.allowed(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH)));
     }
 
     @Override
@@ -61,13 +67,25 @@ public final class Connections extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** An idle connection has no request, so closing it costs its client only a new one. */
+    /** An idle connection has no whole request, so closing it costs its client only a new one. */
     public synchronized void setIdle(Channel channel, boolean isIdle) {
         if (isIdle && channel.isActive()) {
-            idle.add(channel);
+            idle.addLast(channel);
         } else {
             idle.remove(channel);
         }
+    }
+
+    /** Takes further places for an open connection, or gives some back. One that gets none must close. */
+    public synchronized boolean resize(int morePlaces) {
+        for (int taken = 0; taken < morePlaces; taken++) {
+            if (!admit()) {
+                count(-taken);
+                return false;
+            }
+        }
+        count(Math.min(0, morePlaces));
+        return true;
     }
 
     private synchronized boolean admit() {
@@ -80,12 +98,17 @@ public final class Connections extends ChannelInboundHandlerAdapter {
             }
             idle.removeFirst().pipeline().fireUserEventTriggered(CROWDED);
         }
-        open++;
+        count(1);
         return true;
     }
 
+    private void count(int places) {
+        open += places;
+        Commons.OF_PROCESS.count(places * PLACE_BYTES);
+    }
+
     private synchronized void closed(Channel channel) {
-        open--;
+        count(-1);
         idle.remove(channel);
     }
 }

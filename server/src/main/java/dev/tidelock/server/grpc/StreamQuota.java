@@ -1,5 +1,6 @@
 package dev.tidelock.server.grpc;
 
+import dev.tidelock.cluster.Commons;
 import dev.tidelock.server.api.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -8,8 +9,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * were refused, have yet to say what they want, or have ended without their client closing them. Any thread may ask.
  */
 final class StreamQuota {
-    /** An open stream that holds nothing takes up to a quarter of this. */
-    private static final int HEAP_BYTES_PER_SEAT = 16 << 10;
+    /** The most that an open stream takes while it holds nothing. */
+    private static final long STREAM_BYTES = 4 << 10;
+
+    private static final long HEAP_BYTES_PER_SEAT = 4 * STREAM_BYTES;
 
     /** Connections with fewer seats than this have an eighth more to themselves, so that a hoarder shuts nobody out. */
     private static final int MODEST_SEATS = 16;
@@ -23,8 +26,15 @@ final class StreamQuota {
     }
 
     void requireSeat(int connectionsSeats) {
-        if (seats.get() >= mostSeats + (connectionsSeats < MODEST_SEATS ? mostSeats / 8 : 0)) {
-            throw Failure.TOO_MANY.because("this server has " + mostSeats + " streams open, the limit for its heap");
+        long open = seats.get();
+        if (open
+                >= (connectionsSeats < MODEST_SEATS
+                        ? mostSeats + mostSeats / 8
+                        : Commons.OF_PROCESS.allowed(mostSeats))) {
+            throw Failure.TOO_MANY.because(
+                    open >= mostSeats
+                            ? "this server has " + mostSeats + " streams open, the limit for its heap"
+                            : "this server has " + open + " streams open, the limit for what else its heap holds now");
         }
     }
 
@@ -34,9 +44,11 @@ final class StreamQuota {
 
     void countSeats(int more) {
         seats.addAndGet(more);
+        Commons.OF_PROCESS.count(more * STREAM_BYTES);
     }
 
     void countStrays(int more) {
         strays.addAndGet(more);
+        Commons.OF_PROCESS.count(more * STREAM_BYTES);
     }
 }

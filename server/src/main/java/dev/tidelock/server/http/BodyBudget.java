@@ -1,5 +1,6 @@
 package dev.tidelock.server.http;
 
+import dev.tidelock.cluster.Commons;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -82,7 +83,8 @@ final class BodyBudget {
             longestStalledFirst.addLast(body);
         }
         int more = cost(toBytes) - cost(body.bytes);
-        while (heldBytes + more > limitBytes) {
+        while (heldBytes + more > limitBytes
+                || (more > 0 && heldBytes - cost(body.bytes) > Commons.OF_PROCESS.allowed(limitBytes))) {
             Body stalled = longestStalledFirst.getFirst();
             if (stalled.equals(body) || nowNanos - stalled.movedAtNanos < PATIENCE_NANOS) {
                 return false;
@@ -92,6 +94,7 @@ final class BodyBudget {
             stalled.shed.run();
         }
         heldBytes += more;
+        Commons.OF_PROCESS.count(more);
         body.bytes = toBytes;
         return true;
     }
@@ -104,6 +107,7 @@ final class BodyBudget {
     private synchronized void release(Body body) {
         longestStalledFirst.remove(body);
         heldBytes -= cost(body.bytes);
+        Commons.OF_PROCESS.count(-cost(body.bytes));
         body.bytes = 0;
     }
 

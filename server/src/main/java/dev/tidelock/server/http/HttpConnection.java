@@ -44,6 +44,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'";
 
+    final Bulk bulk;
+
     private final Connections connections;
     private final Intake intake;
     private final Routes routes;
@@ -56,11 +58,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable CompletableFuture<? extends Reply> answering;
     private @Nullable TraceFeed feed;
     private boolean probing;
+    private boolean midRequest;
 
     HttpConnection(
             Connections connections, Intake intake, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
         this.connections = connections;
         this.intake = intake;
+        bulk = new Bulk(connections, arrivals::size);
         this.routes = routes;
         this.asker = asker;
         this.admin = admin;
@@ -74,6 +78,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        bulk.decoded(part);
         if (part instanceof HttpRequest head) {
             arriving = new Arrival(head, intake.begin(), routes, asker.thread(), () -> answerNext(context));
             arrivals.add(arriving);
@@ -88,6 +93,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A request that the network held may come together with its close, which is then read first. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        // A request that has not all arrived has done nothing, so a client that stalls keeps nobody out with it.
+        if (!arrivals.isEmpty() && hasNothingToAnswer()) {
+            midRequest = true;
+            connections.setIdle(context.channel(), true);
+        }
         context.executor().execute(() -> answerNext(context));
         context.fireChannelReadComplete();
     }
@@ -98,6 +108,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         probeWhileNotReading(context);
     }
 
+    private boolean hasNothingToAnswer() {
+        return answering == null && (arrivals.isEmpty() || !arrivals.element().isComplete());
+    }
+
     private void answerNext(ChannelHandlerContext context) {
         regulateReading(context);
         Arrival next = arrivals.peek();
@@ -106,6 +120,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 || !next.isComplete()
                 || !context.channel().isActive()) {
             return;
+        }
+        if (midRequest) {
+            midRequest = false;
+            connections.setIdle(context.channel(), false);
         }
         answering = next.answer(asker);
         var _ = answering.whenCompleteAsync(
@@ -207,7 +225,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (answering == null
-                && (event instanceof IdleStateEvent || (event.equals(Connections.CROWDED) && arrivals.isEmpty()))) {
+                && (event instanceof IdleStateEvent || (event.equals(Connections.CROWDED) && hasNothingToAnswer()))) {
             var _ = context.close();
         }
     }

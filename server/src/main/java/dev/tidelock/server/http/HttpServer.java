@@ -71,8 +71,11 @@ public final class HttpServer implements Closeable {
                         if (tls != null) {
                             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                         }
+                        var connection =
+                                new HttpConnection(network.connections(), intake, routes, asker, admin, metrics);
                         channel.pipeline()
                                 .addLast(
+                                        connection.bulk,
                                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                                         new HttpServerCodec(
                                                 new HttpDecoderConfig().setMaxHeaderSize(Token.HEADER_BYTES),
@@ -80,8 +83,7 @@ public final class HttpServer implements Closeable {
                                         new HttpServerExpectContinueHandler(),
                                         new HttpServerKeepAliveHandler(),
                                         new ChunkedWriteHandler(),
-                                        new HttpConnection(
-                                                network.connections(), intake, routes, asker, admin, metrics));
+                                        connection);
                     }
                 })
                 .bind(address)

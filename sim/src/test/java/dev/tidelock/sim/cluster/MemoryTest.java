@@ -489,6 +489,47 @@ class MemoryTest {
     }
 
     @Test
+    void largeStepsThatFindNoRoomAreDroppedAndFoundAgain() {
+        String ends = "transformer<\"value + ''\">(in[i], x[i][j]) sync(x[i][j], out[i][j])";
+        String remote = IntStream.rangeClosed(1, 8)
+                .mapToObj(i -> "in[" + i + "]=0"
+                        + IntStream.rangeClosed(1, 7)
+                                .mapToObj(j -> " x[%d][%d]=0 out[%d][%d]=1".formatted(i, j, i, j))
+                                .collect(joining()))
+                .collect(joining(" "));
+        Lockstep cluster =
+                new Lockstep("(in[1..8], out[1..8][1..7]) { for i = 1..8 for j = 1..7 { " + ends + " } }", remote);
+        List.of(0, 1).forEach(shard -> {
+            cluster.host(shard).engine.admin().limitStoredBytes(200 * MEBIBYTE);
+        });
+        List<Service> readers =
+                each(56, index -> cluster.open("out[%d][%d]".formatted((index + 6) / 7, index % 7 + 1)));
+        List<Service> writers = each(8, index -> cluster.open("in[" + index + "]"));
+        readers.forEach(Service::take);
+        cluster.run(100);
+        List.of(0, 1).forEach(shard -> {
+            cluster.host(shard).nanosPerReading = 50_000;
+            cluster.host(shard).jobsHeld = true;
+        });
+        writers.forEach(writer -> writer.put(text(1_000_000)));
+        cluster.run(50);
+        List.of(0, 1).forEach(shard -> {
+            cluster.host(shard).engine.admin().limitStoredBytes(16 * MEBIBYTE);
+            cluster.host(shard).stalled = true;
+            cluster.host(shard).jobsHeld = false;
+        });
+        cluster.run(300);
+        assertThat(cluster.count("outdated_searches")).isPositive();
+
+        List.of(0, 1).forEach(shard -> {
+            cluster.host(shard).engine.admin().limitStoredBytes(200 * MEBIBYTE);
+            cluster.host(shard).stalled = false;
+        });
+        cluster.runUntil(5000, () -> completions(readers) == 56);
+        assertThat(completions(writers)).isEqualTo(8);
+    }
+
+    @Test
     void cancelledPutsNeedNoRoomToBeRefused() {
         Lockstep cluster = new Lockstep("(in, out, in2, out2) { sync(in, out) sync(in2, out2) }", "");
         cluster.host(0).engine.admin().limitWaitingBytes(4 * MEBIBYTE);

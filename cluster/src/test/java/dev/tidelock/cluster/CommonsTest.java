@@ -1,0 +1,35 @@
+package dev.tidelock.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CommonsTest {
+    private static final long MEBIBYTE = 1 << 20;
+
+    private final Commons commons = new Commons(256 * MEBIBYTE, Duration.ZERO);
+
+    @Test
+    void eachUseKeepsAQuarterOfItsLimitWhenOthersHaveTakenTheRest() {
+        assertThat(commons.work(128 * MEBIBYTE, () -> commons.allowed(1000))).isEqualTo(250);
+        commons.count(60 * MEBIBYTE);
+        assertThat(commons.allowed(1000)).isEqualTo(1000);
+        commons.setConnectorBytes(128 * MEBIBYTE);
+        assertThat(commons.allowed(1000)).isEqualTo(250);
+    }
+
+    @Test
+    void aLargeDeployNeedsWhatClientsAndConnectorsLeave() {
+        commons.count(100 * MEBIBYTE);
+        assertThatThrownBy(() -> commons.work(100 * MEBIBYTE, () -> true))
+                .hasFieldOrPropertyWithValue("kind", ClusterException.Kind.UNAVAILABLE)
+                .hasMessageContaining("46 MiB");
+
+        commons.setConnectorBytes(128 * MEBIBYTE);
+        assertThatThrownBy(() -> commons.work(100 * MEBIBYTE, () -> true))
+                .hasFieldOrPropertyWithValue("kind", ClusterException.Kind.REFUSED);
+        assertThat(commons.work(MEBIBYTE, () -> true)).isTrue();
+    }
+}
