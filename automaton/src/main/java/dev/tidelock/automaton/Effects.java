@@ -3,6 +3,8 @@ package dev.tidelock.automaton;
 import com.google.common.collect.Sets;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -66,13 +68,30 @@ final class Effects {
         if (bytes <= mostBytes) {
             return false;
         }
-        Set<Value> given = Sets.newIdentityHashSet();
-        IntStream.range(0, step.uses())
-                .filter(use -> circuit.kind[step.end(use)] != Kind.SOURCE)
-                .mapToObj(step::value)
-                .filter(Objects::nonNull)
-                .forEach(given::add);
-        return given.stream().mapToLong(Value::size).sum() > mostBytes;
+        return givesOver(mostBytes, flow.effort, step);
+    }
+
+    /** Copies of one value, such as those of split buffers, become one object, which a record or a message then holds once. */
+    private boolean givesOver(long mostBytes, Effort effort, Step step) {
+        Set<Value> read = Sets.newIdentityHashSet();
+        Map<Value, Value> given = new HashMap<>();
+        long bytes = 0;
+        for (int use = 0; use < step.uses() && bytes <= mostBytes; use++) {
+            Value value = step.value(use);
+            if (value == null || circuit.kind[step.end(use)] == Kind.SOURCE) {
+                continue;
+            }
+            if (read.add(value)) {
+                effort.compare(value.size());
+            }
+            Value first = given.putIfAbsent(value, value);
+            if (first == null) {
+                bytes += value.size();
+            } else {
+                step.replace(use, first);
+            }
+        }
+        return bytes > mostBytes;
     }
 
     /** Items that are only passed on take no more memory than they did. */

@@ -11,6 +11,9 @@ final class Effort {
     private static final int UNITS_WITHOUT_ROOM = 16_384;
     static final long NANOS_PER_UNIT = 30;
     private static final int BYTES_READ_PER_UNIT = 4;
+    private static final int BYTES_COMPARED_PER_UNIT = 64;
+
+    /** A search may keep so much beyond its shelf. */
     private static final long RESULT_BYTES_WITHOUT_SHELF = 2 << 20;
 
     private Patience patience = Patience.ENDLESS;
@@ -18,7 +21,7 @@ final class Effort {
     private int entered;
     private boolean hasRoom;
     private boolean searching;
-    private boolean keepsMuch;
+    private long shelfBytes;
 
     void begin(Patience callers) {
         patience = callers;
@@ -40,18 +43,18 @@ final class Effort {
 
     /** A search keeps so many bytes of results. While they are many, it needs a shelf. */
     void keep(long resultBytes) {
-        boolean much = searching && resultBytes > RESULT_BYTES_WITHOUT_SHELF;
-        if (much && !keepsMuch) {
+        if (searching && resultBytes > shelfBytes + RESULT_BYTES_WITHOUT_SHELF) {
             // Whoever has the shelf needs the room.
             if (hasRoom) {
                 hasRoom = false;
                 patience.returnRoom();
             }
-            patience.takeShelf();
-        } else if (keepsMuch && !much) {
+            patience.takeShelf(resultBytes);
+            shelfBytes = resultBytes;
+        } else if (shelfBytes > 0 && resultBytes <= RESULT_BYTES_WITHOUT_SHELF) {
             patience.returnShelf();
+            shelfBytes = 0;
         }
-        keepsMuch = much;
     }
 
     /** Begins work on parsed items. Calls may nest, and each needs its {@link #leave}. */
@@ -89,5 +92,10 @@ final class Effort {
     /** An item counts even if it is parsed already, since a simulation must not depend on what the collector has kept. */
     void read(int bytes) {
         spend(bytes / BYTES_READ_PER_UNIT);
+    }
+
+    /** For bytes that are hashed and compared, but not parsed. */
+    void compare(int bytes) {
+        spend(bytes / BYTES_COMPARED_PER_UNIT);
     }
 }

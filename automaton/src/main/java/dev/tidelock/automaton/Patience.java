@@ -14,10 +14,10 @@ public interface Patience {
     /** Follows each {@link #takeRoom}, however the call ends. */
     default void returnRoom() {}
 
-    /** The call is about to keep many computed values, perhaps for long. It may have to wait for others, and has no room. */
-    default void takeShelf() {}
+    /** The call is about to keep so many bytes of computed values in all, perhaps for long. It may have to wait for others, and has no room. */
+    default void takeShelf(long bytes) {}
 
-    /** Follows each {@link #takeShelf}, however the call ends. */
+    /** Follows one {@link #takeShelf} or several, however the call ends. */
     default void returnShelf() {}
 
     /** Ends a call whose patience has run out. It is an error because the CEL library absorbs exceptions. */

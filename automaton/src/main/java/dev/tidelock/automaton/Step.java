@@ -134,6 +134,10 @@ public final class Step {
         values[uses++] = value;
     }
 
+    void replace(int use, Value equal) {
+        values[use] = equal;
+    }
+
     void addOption(Option option) {
         options.put(option.end(), option.item());
     }

@@ -120,7 +120,7 @@ class EvaluationLimitsTest {
             }
 
             @Override
-            public void takeShelf() {
+            public void takeShelf(long bytes) {
                 dealings.add("shelve");
             }
 

@@ -26,12 +26,15 @@ final class Jobs {
     /** The largest evaluation takes about an eighth of this. */
     private static final long HEAP_BYTES_PER_ROOM = 1L << 30;
 
+    private static final int HEAPS_PER_COMMON_SHELF = 16;
+
     static final int ROOM_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ROOM, 1, 64);
 
     private static final Semaphore CORES =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
     private static final Semaphore ROOMS = new Semaphore(ROOM_COUNT, true);
-    private static final Semaphore SHELVES = new Semaphore(ROOM_COUNT, true);
+    private static final Shelves SHELVES =
+            new Shelves(ROOM_COUNT, Runtime.getRuntime().maxMemory() / HEAPS_PER_COMMON_SHELF);
     private static final ThreadFactory THREADS =
             Thread.ofVirtual().name("engine-job").factory();
 
@@ -100,13 +103,14 @@ final class Jobs {
     private static final class Shares {
         final Share core = new Share(CORES);
         final Share room = new Share(ROOMS);
-        final Share shelf = new Share(SHELVES);
+        final Semaphore shelf = new Semaphore(1, true);
     }
 
     /** One job's time on a core. */
     private final class Slices implements Patience {
         private final Shares shares;
         private long endNanos;
+        private boolean hasShelf;
 
         /** A shelf goes back only if the job goes on, or once the engine has its result. */
         private boolean shelfIsDue;
@@ -147,10 +151,14 @@ final class Jobs {
         }
 
         @Override
-        public void takeShelf() {
+        public void takeShelf(long bytes) {
             settleShelf();
             end();
-            shares.shelf.take();
+            if (!hasShelf) {
+                shares.shelf.acquireUninterruptibly();
+                hasShelf = true;
+            }
+            SHELVES.keep(this, bytes);
             begin();
         }
 
@@ -162,7 +170,9 @@ final class Jobs {
         void settleShelf() {
             if (shelfIsDue) {
                 shelfIsDue = false;
-                shares.shelf.giveBack();
+                SHELVES.clear(this);
+                hasShelf = false;
+                shares.shelf.release();
             }
         }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.Host;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -34,7 +35,7 @@ class JobsTest {
         BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
         Jobs jobs = new Jobs(() -> false, inbox::add);
         Consumer<Patience> large = patience -> {
-            patience.takeShelf();
+            patience.takeShelf(Step.MOST_BYTES);
             patience.returnShelf();
         };
         jobs.start(1, new Job(large, new CountDownLatch(1)));
@@ -46,6 +47,54 @@ class JobsTest {
 
         assertThat(early).isNull();
         inbox.take().run();
+    }
+
+    @Test
+    void longSearchesWithTheLargestResultsLeaveAShelfToOthers() {
+        Jobs jobs = new Jobs(() -> false, Runnable::run);
+        CountDownLatch shelved = new CountDownLatch(Jobs.ROOM_COUNT);
+        CountDownLatch smallFinished = new CountDownLatch(1);
+        CountDownLatch finished = new CountDownLatch(Jobs.ROOM_COUNT);
+        Consumer<Patience> large = patience -> {
+            patience.takeShelf(Step.MOST_BYTES / 2);
+            patience.takeShelf(Step.MOST_BYTES);
+            shelved.countDown();
+            while (smallFinished.getCount() > 0) {
+                var _ = patience.runsOut(0);
+            }
+            patience.returnShelf();
+        };
+        Consumer<Patience> small = patience -> {
+            patience.takeShelf(4 << 20);
+            patience.returnShelf();
+        };
+        try {
+            for (int deployment = 1; deployment <= Jobs.ROOM_COUNT; deployment++) {
+                jobs.start(deployment, new Job(large, finished));
+            }
+            assertThat(Uninterruptibles.awaitUninterruptibly(shelved, LIMIT)).isTrue();
+            jobs.start(0, new Job(small, smallFinished));
+            assertThat(Uninterruptibles.awaitUninterruptibly(finished, LIMIT)).isTrue();
+        } finally {
+            smallFinished.countDown();
+        }
+    }
+
+    @Test
+    void aSearchWaitsOnlyWhileItsResultsDoNotFitBesideTheOthers() throws InterruptedException {
+        Shelves shelves = new Shelves(1, 10);
+        shelves.keep("first", 6);
+        shelves.keep("second", 6);
+        Thread third = Thread.ofPlatform().daemon().start(() -> shelves.keep("third", 6));
+        while (third.isAlive() && third.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+
+        shelves.keep("first", 64);
+        assertThat(third.isAlive()).isTrue();
+
+        shelves.clear("second");
+        assertThat(third.join(LIMIT)).isTrue();
     }
 
     @Test

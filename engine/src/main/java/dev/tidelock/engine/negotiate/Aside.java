@@ -48,8 +48,8 @@ final class Aside<T> implements Host.Job {
                 }
 
                 @Override
-                public void takeShelf() {
-                    hosts.takeShelf();
+                public void takeShelf(long bytes) {
+                    hosts.takeShelf(bytes);
                 }
 
                 @Override

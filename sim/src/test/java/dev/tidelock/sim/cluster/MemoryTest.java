@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Limits;
@@ -435,7 +436,7 @@ class MemoryTest {
 
     @Test
     void aStepThatDoesNotFitItsShardRefusesAPutAndLeavesAStoredItemWaiting() {
-        String fan = "for i = 1..20 { transformer<\"value + ''\">(hub, m[i]) fifo1(m[i], out[i]) }";
+        String fan = "for i = 1..20 { transformer<\"value + '\" + i + \"'\">(hub, m[i]) fifo1(m[i], out[i]) }";
         Lockstep direct = new Lockstep("(hub, out[1..20]) { " + fan + " }", "");
         Lockstep stored = new Lockstep("(in, out[1..20]) { fifo1(in, hub) " + fan + " }", "");
         List.of(direct, stored)
@@ -457,7 +458,8 @@ class MemoryTest {
     @ValueSource(booleans = {false, true})
     void aStepThatIsTooLargeIsExplainedAndFiresOnceItFits(boolean shareGrows) {
         Lockstep cluster = new Lockstep(
-                "(in, out[1..20]) { fifo1(in, hub) for i = 1..20 transformer<\"value + ''\">(hub, out[i]) }", "");
+                "(in, out[1..20]) { fifo1(in, hub) for i = 1..20 transformer<\"value + '\" + i + \"'\">(hub, out[i]) }",
+                "");
         Admin admin = cluster.host(0).engine.admin();
         admin.limitStoredBytes(20 * MEBIBYTE);
         List<Service> readers = each(20, index -> cluster.open("out[" + index + "]"));
@@ -559,11 +561,31 @@ class MemoryTest {
     }
 
     @Test
+    void theCopiesThatSplitBuffersMakeOfAnItemAreOneValue() {
+        int count = Step.MOST_BYTES / Limits.VALUE_BYTES + 2;
+        Lockstep cluster = new Lockstep(
+                "(in, b[1..N]) { for i = 1..N fifo<10>(in, b[i]) for i = 2..N syncdrain(b[1], b[i]) }"
+                        .replace("N", "" + count),
+                IntStream.rangeClosed(1, count).mapToObj(" b[%d]=1"::formatted).reduce("in=0", String::concat));
+        Value item = bytes(Limits.VALUE_BYTES);
+        cluster.open("in").put(item);
+        cluster.run(200);
+        long loggedBytes = cluster.loggedBytes();
+        List<Service> readers = each(count, index -> cluster.open("b[" + index + "]"));
+
+        readers.forEach(Service::take);
+        cluster.run(50);
+
+        assertThat(readers).allMatch(reader -> reader.taken.equals(List.of(item)));
+        assertThat(cluster.loggedBytes() - loggedBytes).isLessThan(2L * Limits.VALUE_BYTES);
+    }
+
+    @Test
     void aStepThatWouldMoveTooMuchRefusesPutsUntilItFits() {
         Lockstep cluster = new Lockstep(
                 "(a[1..33], b[1..33]) { for i = 1..33 fifo1(a[i], b[i]) for i = 2..33 syncdrain(a[1], a[i]) }", "");
         List<Service> writers = each(33, index -> cluster.open("a[" + index + "]"));
-        writers.forEach(writer -> writer.put(bytes(Limits.VALUE_BYTES)));
+        IntStream.range(0, 33).forEach(index -> writers.get(index).put(bytes(Limits.VALUE_BYTES - index)));
         List<Service> refused = writers.stream()
                 .filter(writer -> writer.hears().equals(List.of("1 refused")))
                 .toList();
