@@ -7,7 +7,6 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -157,8 +156,10 @@ public final class Coordinator {
     void vote(RoundId id, int participant, Messages.Notice vote) {
         Round round = isOwn(id) ? undecided.get(id.number()) : null;
         Piece piece = topology.piece(participant);
-        if (round != null && piece != null && round.yetToVote.remove(piece)) {
-            piece.votes.voted(context.nowNanos - round.askedNanos);
+        if (round == null && piece != null && isOwn(id)) {
+            piece.votes.votedTooLate(id.number(), context.nowNanos);
+        } else if (round != null && piece != null && round.yetToVote.remove(piece)) {
+            piece.votes.voted(round.askedNanos, context.nowNanos);
             stopWaitingFor(round, piece);
             cut(round, vote.getPrefix());
             if (vote.hasLook()) {
@@ -296,7 +297,10 @@ public final class Coordinator {
     private void retire(Round round) {
         round.decided = true;
         round.predecessors.clear();
-        round.yetToVote.forEach(piece -> stopWaitingFor(round, piece));
+        for (Piece piece : round.yetToVote) {
+            piece.votes.missed(round.id.number(), round.askedNanos);
+            stopWaitingFor(round, piece);
+        }
         stepsInFlight -= round.steps;
         holdsInFlight -= round.holds.size();
         region.part.rounds.add(-round.heldBytes());
@@ -450,7 +454,7 @@ public final class Coordinator {
                     cut(round, 0);
                 }
             }
-            if (VoteTiming.isHopeless(ageNanos)) {
+            if (isHopeless(round)) {
                 cut(round, 0);
             } else if (round.reservesRoom && round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
                 context.count(Counter.OVERDUE_ROUNDS);
@@ -460,7 +464,7 @@ public final class Coordinator {
             }
         }
         for (Round round : List.copyOf(fallen.values())) {
-            if (VoteTiming.isHopeless(context.nowNanos - round.askedNanos)) {
+            if (hasOutlastedAll(round)) {
                 fallen.remove(round.id.number());
                 List.copyOf(round.shares.keySet()).forEach(piece -> releaseFallen(round, piece));
             }
@@ -468,6 +472,20 @@ public final class Coordinator {
         if (!undecided.isEmpty() || !fallen.isEmpty()) {
             watch.schedule();
         }
+    }
+
+    /** A round that has its votes may wait behind a slower one, which ends by itself. */
+    private boolean isHopeless(Round round) {
+        return round.yetToVote.isEmpty()
+                ? hasOutlastedAll(round) && round.predecessors.stream().allMatch(earlier -> earlier.decided)
+                : round.yetToVote.stream()
+                        .anyMatch(piece -> piece.votes.isHopeless(round.askedNanos, context.nowNanos));
+    }
+
+    private boolean hasOutlastedAll(Round round) {
+        return region.own.votes.isHopeless(round.askedNanos, context.nowNanos)
+                && round.shares.keySet().stream()
+                        .allMatch(piece -> piece.votes.isHopeless(round.askedNanos, context.nowNanos));
     }
 
     private static void stopWaitingFor(Round round, Piece piece) {

@@ -12,7 +12,13 @@ public final class VoteTiming {
     private static final long FIRST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** A lost link ends a round much sooner. This is for a participant that is connected but cannot commit. */
-    public static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long SOONEST_GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A round is given up after so many times the quickest vote, or the slowest recent one. */
+    private static final int GIVE_UP_VOTES = 3;
+
+    /** The slowest vote stays recent for so many times its length, so quick ones cannot starve a slow kind of step. */
+    private static final int RECENT_VOTES = 12;
 
     private static final long SHORTEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long LONGEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -21,21 +27,68 @@ public final class VoteTiming {
     private boolean hasVoted;
     private int overdueRounds;
 
-    /** Whether a round of this age has waited for all that it ever will, be that votes or acknowledgements. */
-    public static boolean isHopeless(long ageNanos) {
-        return ageNanos > GIVE_UP_NANOS;
+    /** What the route takes, which is never forgotten. 0 before the first vote. */
+    private long quickestNanos;
+
+    private long slowestNanos;
+    private long slowestAtNanos;
+
+    /** The first round that was decided without the fragment's vote, if that may still come. Otherwise 0. */
+    private long missedRound;
+
+    private long missedAskedNanos;
+
+    /** Whether a round has waited for the fragment all that it ever will, for a vote or an acknowledgement. */
+    public boolean isHopeless(long askedNanos, long nowNanos) {
+        return nowNanos - askedNanos > giveUpNanos(nowNanos);
+    }
+
+    private long giveUpNanos(long nowNanos) {
+        return Math.max(SOONEST_GIVE_UP_NANOS, GIVE_UP_VOTES * Math.max(quickestNanos, recentSlowestNanos(nowNanos)));
+    }
+
+    private long recentSlowestNanos(long nowNanos) {
+        return nowNanos - slowestAtNanos > RECENT_VOTES * slowestNanos ? 0 : slowestNanos;
     }
 
     /** How long a claim lasts: enough for the rounds below to end, and for one that involves the slowest. */
     public static long claimNanos(Collection<Piece> pieces) {
-        long slowestNanos =
+        long longestNanos =
                 pieces.stream().mapToLong(piece -> piece.votes.usualNanos).max().orElse(0);
-        return Math.min(LONGEST_CLAIM_NANOS, SHORTEST_CLAIM_NANOS + 3 * slowestNanos);
+        return Math.min(LONGEST_CLAIM_NANOS, SHORTEST_CLAIM_NANOS + 3 * longestNanos);
     }
 
-    public void voted(long tookNanos) {
+    public void voted(long askedNanos, long nowNanos) {
         hasVoted = true;
+        long tookNanos = nowNanos - askedNanos;
         usualNanos += (tookNanos - usualNanos) / 8;
+        quickestNanos = quickestNanos == 0 ? tookNanos : Math.min(quickestNanos, tookNanos);
+        noteSlowest(tookNanos, nowNanos);
+    }
+
+    /** A round has been decided without the fragment's vote. */
+    public void missed(long round, long askedNanos) {
+        if (missedRound == 0) {
+            missedRound = round;
+            missedAskedNanos = askedNanos;
+        }
+    }
+
+    /** A vote has come after its round's decision. One stall can only treble the wait, however long it was. */
+    public void votedTooLate(long round, long nowNanos) {
+        if (round == missedRound) {
+            noteSlowest(Math.min(nowNanos - missedAskedNanos, giveUpNanos(nowNanos)), nowNanos);
+        }
+        if (round >= missedRound) {
+            missedRound = 0;
+        }
+    }
+
+    private void noteSlowest(long tookNanos, long nowNanos) {
+        if (tookNanos > recentSlowestNanos(nowNanos)) {
+            slowestNanos = tookNanos;
+            slowestAtNanos = nowNanos;
+        }
     }
 
     public long usualNanos() {

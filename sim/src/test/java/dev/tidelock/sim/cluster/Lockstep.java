@@ -42,6 +42,8 @@ final class Lockstep {
 
     private record Posted(Turn.Frame frame, long dueMillis) {}
 
+    private record Unsaved(Turn turn, long dueMillis) {}
+
     /** One engine. */
     final class Host {
         final Engine engine;
@@ -49,6 +51,9 @@ final class Lockstep {
         boolean paused;
         /** Its log saves nothing. */
         boolean stalled;
+
+        /** How many ticks its log takes to save a record, beyond the usual one. */
+        int saveMillis;
 
         /** Its frames are kept back. */
         boolean delayed;
@@ -73,7 +78,7 @@ final class Lockstep {
         /** What frames to some shards take on top of {@link #distance}. */
         private final Map<Integer, Integer> detours = new TreeMap<>();
 
-        private final Deque<Turn> uncommitted = new ArrayDeque<>();
+        private final Deque<Unsaved> uncommitted = new ArrayDeque<>();
         private boolean deposed;
 
         private Host(int shard) {
@@ -95,8 +100,11 @@ final class Lockstep {
         }
 
         private void takeTurn() {
-            while (!uncommitted.isEmpty() && !deposed && !stalled) {
-                Turn saved = uncommitted.remove();
+            while (!uncommitted.isEmpty()
+                    && !deposed
+                    && !stalled
+                    && uncommitted.element().dueMillis() <= millis) {
+                Turn saved = uncommitted.remove().turn();
                 ByteString record = requireNonNull(saved.record());
                 loggedBytes += record.size();
                 largestRecordBytes = Math.max(largestRecordBytes, record.size());
@@ -108,7 +116,7 @@ final class Lockstep {
             }
             Turn turn = engine.turn(millis * Clock.MILLISECOND);
             if (turn.record() != null) {
-                uncommitted.add(turn);
+                uncommitted.add(new Unsaved(turn, millis + saveMillis));
             }
             for (Turn.Frame frame : turn.frames()) {
                 outboxes.computeIfAbsent(frame.shard(), _ -> new ArrayDeque<>())

@@ -1,0 +1,77 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A round waits for as long as its votes really take, and no longer. */
+class SlowVotesTest {
+    private static final String FAN = "(in, x, y) { sync(in, x) sync(in, y) }";
+
+    @ParameterizedTest
+    @CsvSource({"40, 80", "11, 290", "11, 1000"})
+    void aRegionStepsHoweverLongItsRoute(int hops, int roundTripMillis) {
+        String chain = IntStream.range(0, hops)
+                .mapToObj(hop -> "sync(h%d, h%d)".formatted(hop, hop + 1))
+                .collect(joining(" ", "(h0, h" + hops + ") { ", " }"));
+        String placement = IntStream.rangeClosed(0, hops)
+                .mapToObj(hop -> "h" + hop + "=" + hop)
+                .collect(joining(" "));
+        Lockstep cluster = new Lockstep(chain, placement);
+        cluster.run(200);
+        cluster.spread(roundTripMillis);
+        Service reader = cluster.open("h" + hops);
+        Service writer = cluster.open("h0");
+
+        reader.take();
+        writer.put(item(1));
+
+        cluster.runUntil(6L * hops * roundTripMillis, () -> writer.completions() + reader.completions() == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4000, 10_000})
+    void andHoweverSlowAParticipantsDisk(int saveMillis) {
+        Lockstep cluster = new Lockstep("(in, x, out) { sync(in, x) sync(in, m) fifo1(m, out) }", "in=0 x=0 m=1 out=1");
+        Service writer = cluster.open("in");
+        cluster.open("x").take();
+        cluster.hostOf("out").saveMillis = saveMillis;
+
+        writer.put(item(1));
+
+        cluster.runUntil(10L * saveMillis, () -> writer.completions() == 1);
+    }
+
+    @Test
+    void aLongStallDoesNotTeachACoordinatorToWaitOutTheNext() {
+        Lockstep cluster = new Lockstep(FAN, "in=0 x=1 y=2");
+        Service writer = cluster.open("in");
+        Service near = cluster.open("x");
+        Service stalling = cluster.open("y");
+        near.take();
+        stalling.take();
+        writer.put(item(0));
+        for (int stall = 0; stall < 3; stall++) {
+            cluster.run(stall == 1 ? 1000 : 120_000);
+            near.take();
+            stalling.take();
+            cluster.run(100);
+            cluster.hostOf("y").stalled = true;
+            writer.put(item(stall));
+            long aborted = cluster.count("aborted_rounds");
+
+            cluster.runUntil(stall == 1 ? 9100 : 3100, () -> cluster.count("aborted_rounds") > aborted);
+
+            cluster.run(30_000);
+            cluster.hostOf("y").stalled = false;
+            cluster.run(1000);
+            assertThat(writer.completions()).isEqualTo(stall + 2);
+        }
+    }
+}
