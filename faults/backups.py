@@ -54,7 +54,7 @@ class BackedUp(ByHand):
     def reseal(self, server: int) -> None:
         """Makes the view look like the very file that the server wrote."""
         data = self.servers[server].data
-        (data / "catalog.seal").write_text(str((data / VIEW).stat().st_ctime_ns // 1000))
+        (data / "catalog.seal").write_text(subprocess.getoutput(f"stat -c %.6W {data / VIEW}").replace(".", ""))
 
     def insist(self, server: int, method: str, port: str, **more: object) -> Answer:
         """Repeats a client's first operation at a server that is starting, as fast as it can."""

@@ -6,7 +6,7 @@ queue, which then moves to s1's shard. That shard and the catalog each have at m
 disks. The operator puts back their whole folders, and starts all servers, while a writer and a reader keep trying at
 s4. Each acknowledged item must be taken once. s4 to s6 start first, or with `--together` all at once, which makes it a
 race. `--control` puts back only their `groups/shard-N`. `--blocks` stands for disks that are rolled back block by
-block, whose files keep their change times.
+block, whose files keep their birth times.
 """
 
 import signal

@@ -13,6 +13,13 @@
 
 **Set aside.** A random part in each term shows that two logs differ, but not which is the later. Two old folders beside one newer look just like two newer beside one from Tuesday.
 
-**Cost.** Terms take four bytes in records of steps that span shards. After a restart of the whole cluster each server causes one edit of the catalog. The order rests on clocks: it fails if they were set back past the start of the history that was given up.
+**Cost.** Terms take four bytes in records of steps that span shards. After a restart of the whole cluster each server causes one edit of the catalog.
+
+**Clocks that were ahead.** An independent model tester of this fix started a cluster once with its clocks a day ahead (`faults/fast_clock_revives_abandoned_backup.py`). No right date then reached the stored term, and both
+histories counted on from it. Such dates now count from a later era. If the clocks were ahead only in the history that was given up, its terms are the higher. A starting copy therefore also sets itself aside
+if a majority with a leader has committed what it lacks. When all copies restart together there is no such leader, and no disk says what had committed, so that case is open (`--when tuesday --together`).
+
+**A server that the restored cluster has never heard from** (`faults/later_server_revives_abandoned_history.py`, by the same tester) is believed, and its rows can put a connector's items out of reach. No fix is possible: its
+folder and all others are exactly those of [old folders that start first](old-copies-beat-newer-one.md), where the late server has the only copy of acknowledged items. Only the operator knows which history is wanted.
 
 **Tests.** `AbandonedHistoryTest`, `RestoreTest.aViewFromAHistoryThatWasGivenUpChangesNoCatalog` and `CatalogTest`.

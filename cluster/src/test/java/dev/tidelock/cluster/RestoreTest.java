@@ -76,7 +76,7 @@ class RestoreTest {
         TestCluster.await(
                 () -> {
                     try {
-                        var changed = (FileTime) Files.getAttribute(folder.resolve(VIEW), "unix:ctime");
+                        var changed = (FileTime) Files.getAttribute(folder.resolve(VIEW), "creationTime");
                         return Files.readString(folder.resolve("catalog.seal"))
                                 .equals(Long.toString(changed.to(TimeUnit.MICROSECONDS)));
                     } catch (IOException notYet) {

@@ -2,6 +2,7 @@ package dev.tidelock.replication;
 
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +27,39 @@ class AbandonedHistoryTest extends ClusterTest {
 
         cluster.swapWithBackup("a");
         runAndStop(1, 100);
+    }
+
+    @Test
+    void alsoIfTheClocksWereFarAheadBeforeTheBackup() throws IOException {
+        cluster.day = 400;
+        runAndStop(1, 100);
+        cluster.day = 0;
+        theCopyTakesTheHistoryOfTheOthers(5, 100, 5, 100);
+    }
+
+    @Test
+    void alsoIfTheyWereAheadOnTuesdayAndTheOthersAreRunning() throws IOException {
+        runAndStop(10, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.backUp(id);
+        }
+        List<Long> monday = List.copyOf(cluster.acknowledged);
+        cluster.day = 400;
+        runAndStop(5, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.swapWithBackup(id);
+        }
+        cluster.acknowledged.retainAll(monday);
+        cluster.day = 3;
+        cluster.start("a", "b", "c");
+        cluster.commit(5);
+        cluster.assertAllAgree();
+
+        cluster.kill("a");
+        cluster.commit(1);
+        cluster.swapWithBackup("a");
+        cluster.start("a");
+        cluster.assertAllAgree();
     }
 
     private void runAndStop(int count, int recordBytes) throws IOException {

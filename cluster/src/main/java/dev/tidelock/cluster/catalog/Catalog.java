@@ -84,22 +84,32 @@ public record Catalog(
 
     /**
      * A delta that skips to version {@code next}, and takes each row from whichever catalog has it latest. Unfinished
-     * rollouts are stamped anew too, since their shards may have had orders that no catalog remembers.
+     * rollouts are stamped anew too, since their shards may have had orders that no catalog remembers. So are the rows
+     * that the others have skipped, if this catalog was put back after an even older one.
      */
     public Catalog resumedAt(long next, List<Catalog> others) {
         Map<String, Table.Row<Deployment>> unfinished = Maps.filterValues(
                 deployments.rows(), row -> !row.value().stage().settled());
         var skip = new Table<>(Map.of(SKIPPED_AFTER + version, new Table.Row<>(next, Long.toString(next))));
+        Catalog skipped = since(others.stream()
+                .filter(other -> other.version > version)
+                .flatMapToLong(other -> other.lastSharedWith(version).stream())
+                .min()
+                .orElse(version));
         return new Catalog(
                 format,
                 version == 0 ? others.getFirst().clusterId : clusterId,
                 next,
-                laterRows(others, Catalog::servers).stamped(next),
-                laterRows(others, Catalog::shards).stamped(next),
-                new Table<>(unfinished)
+                skipped.servers.merge(laterRows(others, Catalog::servers)).stamped(next),
+                skipped.shards.merge(laterRows(others, Catalog::shards)).stamped(next),
+                skipped.deployments
+                        .merge(new Table<>(unfinished))
                         .merge(laterRows(others, Catalog::deployments))
                         .stamped(next),
-                laterRows(others, Catalog::settings).merge(skip).stamped(next));
+                skipped.settings
+                        .merge(laterRows(others, Catalog::settings))
+                        .merge(skip)
+                        .stamped(next));
     }
 
     private <K extends Comparable<K>, V> Table<K, V> laterRows(

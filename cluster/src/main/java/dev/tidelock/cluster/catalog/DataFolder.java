@@ -17,7 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +30,7 @@ public final class DataFolder implements AutoCloseable {
     private static final String VIEW = "catalog.json.gz";
     private static final String TENURES = "copies.json.gz";
 
-    /** Holds the time at which the file system last saw {@link #VIEW} change, which no copy of that file shares. */
+    /** Holds the time at which the file system made {@link #VIEW}, which no copy of that file shares. */
     private static final String SEAL = "catalog.seal";
 
     private record Tenures(Map<Integer, Long> versions) {}
@@ -115,8 +115,7 @@ public final class DataFolder implements AutoCloseable {
             throw new IOException(
                     "the data folder " + directory + " belongs to server " + stored.server() + ", not " + server);
         }
-        Path seal = directory.resolve(SEAL);
-        putBack = disk.kind(seal) != Disk.Kind.FILE || !Arrays.equals(Files.readAllBytes(seal), changeTime());
+        putBack = isCopy();
         return stored.catalog();
     }
 
@@ -140,12 +139,26 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private void seal() throws IOException {
-        disk.replace(directory.resolve(SEAL), changeTime());
+        disk.replace(directory.resolve(SEAL), birth());
     }
 
-    private byte[] changeTime() throws IOException {
-        var time = (FileTime) Files.getAttribute(directory.resolve(VIEW), "unix:ctime");
-        return Long.toString(time.to(TimeUnit.MICROSECONDS)).getBytes(UTF_8);
+    private boolean isCopy() throws IOException {
+        Path seal = directory.resolve(SEAL);
+        if (disk.kind(seal) == Disk.Kind.FILE) {
+            return !Arrays.equals(Files.readAllBytes(seal), birth());
+        }
+        // Release 0.2 wrote none. Backup tools give a file the time of its content, which is before they made it.
+        BasicFileAttributes view = viewAttributes();
+        return view.creationTime().compareTo(view.lastModifiedTime()) > 0;
+    }
+
+    private byte[] birth() throws IOException {
+        return Long.toString(viewAttributes().creationTime().to(TimeUnit.MICROSECONDS))
+                .getBytes(UTF_8);
+    }
+
+    private BasicFileAttributes viewAttributes() throws IOException {
+        return Files.readAttributes(directory.resolve(VIEW), BasicFileAttributes.class);
     }
 
     /** By shard, a version of the catalog that gave this server its copy. Empty if that must be learned again. */

@@ -25,6 +25,13 @@ class CatalogTest {
     }
 
     @Test
+    void aLaterBackupReachesTheViewsThatFollowedAnEarlierOne() {
+        Catalog view = backup.merge(backup.resumedAt(SKIPPED_TO, List.of(backup)));
+        Catalog mended = later.merge(later.resumedAt(2 * SKIPPED_TO, List.of(view.since(later.version()))));
+        assertThat(view.merge(mended.since(view.version())).shards().get(1)).isEqualTo(AT_LAST);
+    }
+
+    @Test
     void aViewIsGivenUpOnlyOnceItsServerHasToldOfAnother() {
         assertThat(resumed.awaitsReport("s3")).isTrue();
         assertThat(resumed.hasGivenUp("s3", later.version())).isFalse();

@@ -1,10 +1,10 @@
 package dev.tidelock.replication.host;
 
-/** A copy has committed other entries than its leader. */
+/** A copy has committed other entries than its group. */
 final class DivergedException extends Exception {
     private static final long serialVersionUID = 1;
 
-    DivergedException(String leader) {
-        super("its records are of a history that was given up, since those of its leader " + leader + " differ");
+    DivergedException(String server) {
+        super("its records are of a history that was given up, since those of " + server + " differ");
     }
 }

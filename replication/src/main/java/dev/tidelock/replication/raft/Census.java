@@ -1,11 +1,13 @@
 package dev.tidelock.replication.raft;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -50,8 +52,14 @@ final class Census {
         if (partner != null
                 && promise.appliesTo(self, partner.members())
                 && promise.appliesTo(self, newest().members())) {
-            var standIn =
-                    new Answer(promise.term(), promise.position(), false, members, Answer.Change.none(members), false);
+            var standIn = new Answer(
+                    promise.term(),
+                    promise.position(),
+                    Position.EMPTY,
+                    false,
+                    members,
+                    Answer.Change.none(members),
+                    false);
             members.current().forEach(server -> answers.putIfAbsent(server, standIn));
         }
     }
@@ -75,6 +83,20 @@ final class Census {
                 && answers.values().stream()
                         .allMatch(answer ->
                                 answer.incomplete() || answer.position().equals(Position.EMPTY));
+    }
+
+    /**
+     * The leader of a majority that has committed what this log lacks, although it is of a later term than theirs. No single
+     * history has such a log, so it is from one that was given up while a clock was ahead.
+     */
+    Optional<String> outvotes(RaftLog own) {
+        Map<String, Answer> against = Maps.filterValues(
+                answers, answer -> answer.term() < own.last().term() && own.lacks(answer.committed()));
+        return against.entrySet().stream()
+                .filter(rival ->
+                        rival.getValue().leads() && rival.getValue().members().isQuorum(against::containsKey))
+                .map(Map.Entry::getKey)
+                .findFirst();
     }
 
     /** The servers whose answers are still needed. */

@@ -155,7 +155,10 @@ public record Envelope(String groupId, Message message) {
         }
 
         void answer(Answer answer) {
-            numbers(answer.term()).position(answer.position()).flag(answer.leads());
+            numbers(answer.term())
+                    .position(answer.position())
+                    .position(answer.committed())
+                    .flag(answer.leads());
             answer.members().writeTo(head);
             position(answer.change().position());
             answer.change().before().writeTo(head);
@@ -211,6 +214,7 @@ public record Envelope(String groupId, Message message) {
         Answer answer() {
             return new Answer(
                     head.readLong(),
+                    position(),
                     position(),
                     head.readBoolean(),
                     Members.readFrom(head),

@@ -154,6 +154,11 @@ final class Gate {
 
     private void review(Census census) {
         standing().forEach(census::excuseThird);
+        Optional<String> rival = open ? Optional.empty() : census.outvotes(raft.log);
+        if (rival.isPresent()) {
+            host.diverged(rival.get());
+            return;
+        }
         if (!census.missing().isEmpty()) {
             return;
         }

@@ -448,9 +448,10 @@ public final class Raft {
 
     Answer answer() {
         boolean lacksRecords = incomplete || (log.last().equals(Position.EMPTY) && host.hadRecords());
+        Position committed = log.positionAt(log.commitIndex());
         // A copy that is only about to join cannot lead, so nobody could reach a floor that it alone has.
-        Position position = log.members().all().contains(self) ? log.last() : log.positionAt(log.commitIndex());
-        return new Answer(term, position, leading != null, log.members(), log.lastChange(), lacksRecords);
+        Position position = log.members().all().contains(self) ? log.last() : committed;
+        return new Answer(term, position, committed, leading != null, log.members(), log.lastChange(), lacksRecords);
     }
 
     /** {@code serving} says whether the state machine has been told that it leads. */

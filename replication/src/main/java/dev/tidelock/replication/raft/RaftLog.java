@@ -109,6 +109,11 @@ final class RaftLog {
                 : !positionAt(position.index()).equals(position);
     }
 
+    /** Whether this log surely does not have the entry. */
+    boolean lacks(Position position) {
+        return !matches(position) || contradicts(position);
+    }
+
     /** The last index at which this log may agree with one that has {@code other}. It may lie before the base. */
     long lastPossibleMatch(Position other) {
         long index = Math.min(other.index(), last.index());

@@ -11,12 +11,24 @@ import java.time.Instant;
 final class Terms {
     private static final Instant EPOCH = Instant.parse("2026-01-01T00:00:00Z");
 
+    /**
+     * A clock that was once ahead leaves a term that no right date reaches. Later dates then count from a later era, of about
+     * two years, and so keep their order.
+     */
+    private static final long ERA_SECONDS = 1L << 26;
+
+    /** Clocks that differ a little, and quick elections, begin no era. */
+    private static final long SLACK_SECONDS = 60;
+
     /** Users of a term take it for 32 bits, and a clock may be wrong by centuries. */
-    private static final long LAST_DATED = 1L << 30;
+    private static final long LAST_DATED = (1L << 31) - (1L << 28);
 
     private Terms() {}
 
     static long firstAfterStart(long storedTerm, Instant date) {
-        return Math.max(storedTerm + 1, Math.min(Duration.between(EPOCH, date).toSeconds(), LAST_DATED));
+        long seconds = Duration.between(EPOCH, date).toSeconds();
+        long dated =
+                seconds + ERA_SECONDS * Math.max(0, Math.ceilDiv(storedTerm - SLACK_SECONDS - seconds, ERA_SECONDS));
+        return seconds < 0 || dated > LAST_DATED ? storedTerm + 1 : Math.max(storedTerm + 1, dated);
     }
 }

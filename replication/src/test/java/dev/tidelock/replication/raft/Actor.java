@@ -125,8 +125,8 @@ final class Actor implements Host {
     }
 
     @Override
-    public void diverged(String leader) {
-        throw new AssertionError(id + " has committed other entries than " + leader);
+    public void diverged(String server) {
+        throw new AssertionError(id + " has committed other entries than " + server);
     }
 
     @Override

@@ -1,0 +1,45 @@
+package dev.tidelock.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What does not make a folder look put back. {@code RestoreTest} has what does. */
+class SealTest {
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void runOnce() throws IOException {
+        try (var folder = new DataFolder(directory, "s0")) {
+            folder.save(Catalogs.crowd(3));
+            folder.confirm();
+        }
+    }
+
+    @Test
+    void aChangeOfMode() throws IOException {
+        Files.setPosixFilePermissions(
+                directory.resolve("catalog.json.gz"), PosixFilePermissions.fromString("rw-------"));
+        assertThat(isPutBack()).isFalse();
+    }
+
+    @Test
+    void anUpgrade() throws IOException {
+        Files.delete(directory.resolve("catalog.seal"));
+        assertThat(isPutBack()).isFalse();
+    }
+
+    private boolean isPutBack() throws IOException {
+        try (var folder = new DataFolder(directory, "s0")) {
+            assertThat(folder.load().version()).isPositive();
+            return folder.isPutBack();
+        }
+    }
+}
