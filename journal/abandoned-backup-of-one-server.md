@@ -17,7 +17,8 @@
 
 **Clocks that were ahead.** An independent model tester of this fix started a cluster once with its clocks a day ahead (`faults/fast_clock_revives_abandoned_backup.py`). No right date then reached the stored term, and both
 histories counted on from it. Such dates now count from a later era. If the clocks were ahead only in the history that was given up, its terms are the higher. A starting copy therefore also sets itself aside
-if a majority with a leader has committed what it lacks. When all copies restart together there is no such leader, and no disk says what had committed, so that case is open (`--when tuesday --together`).
+if a majority with a leader has committed what it lacks. When all copies restart together there is no such leader, and that case is open (`--when tuesday --together`).
+Letting the majority win without a leader was set aside. The same three disks arise when two copies get a Tuesday backup and the clocks were right, and there the single copy is the one to keep.
 
 **A server that the restored cluster has never heard from** (`faults/later_server_revives_abandoned_history.py`, by the same tester) is believed, and its rows can put a connector's items out of reach. No fix is possible: its
 folder and all others are exactly those of [old folders that start first](old-copies-beat-newer-one.md), where the late server has the only copy of acknowledged items. Only the operator knows which history is wanted.
