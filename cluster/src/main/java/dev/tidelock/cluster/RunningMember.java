@@ -5,6 +5,7 @@ import dev.tidelock.cluster.admin.AdminDesk;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.NearestWitnesses;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Bearings;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
@@ -86,7 +87,7 @@ final class RunningMember implements Member {
 
         Leaders leaders = new Leaders(transport, view);
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
-        Controller controller = new Controller(config, view, calls, leaderCalls);
+        Controller controller = new Controller(config, view, calls, leaderCalls, leaders);
         Tally tally = new Tally();
         copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::catchUp);
         output = new Output(copies::recordBytes);
@@ -166,7 +167,12 @@ final class RunningMember implements Member {
 
     @Override
     public Health health() {
-        return steward.health();
+        Health health = steward.health();
+        // Its own shards show whether a server is in touch, if it has any.
+        boolean bare = copies.held().stream().allMatch(shard -> shard == Shard.CATALOG);
+        return health.ready() && bare && follower.isCutOff()
+                ? new Health(false, "waiting to hear from the leader of any shard")
+                : health;
     }
 
     @Override

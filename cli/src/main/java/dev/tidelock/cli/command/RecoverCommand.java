@@ -1,6 +1,7 @@
 package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
+import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Membership;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "recover",
         header = {
-            "Restart a shard that has lost two copies for good. This can lose items.",
+            "Restart a shard that has lost most of its copies for good. This can lose items.",
             "",
             "  tidelock status                       names the shard, and what it waits for",
             "  tidelock recover --shard 3 --from s2"
@@ -25,7 +26,11 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--shard", required = true, paramLabel = "N", description = "The shard; 0 is the catalog.")
     int shard;
 
-    @Option(names = "--from", required = true, paramLabel = "SERVER", description = "The server whose copy is left.")
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "SERVER",
+            description = "The server whose copy is left. If none is, the one on which the shard starts empty.")
     String server;
 
     @Mixin
@@ -37,10 +42,28 @@ final class RecoverCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Output.note(RISK);
-        if (!consent.ask("Restart shard %d from the copy on %s?".formatted(shard, server))) {
+        String risk = consent.given ? null : risk();
+        if (risk != null) {
+            Output.note("Just now, " + risk.replace(Membership.Recover.CONFIRM, ""));
+        }
+        if (!consent.ask("Restart shard %d on %s?".formatted(shard, server))) {
             throw Failure.refused("nothing was changed. --yes accepts the risk without asking.");
         }
-        change.make("recover", new Membership.Recover(shard, server, true), "Restarting shard " + shard);
+        change.make("recover", new Membership.Recover(shard, server, true, risk), "Restarting shard " + shard);
         return 0;
+    }
+
+    /** Which copies would be given up. A request that is not confirmed changes nothing, and is refused with that. */
+    private String risk() {
+        try {
+            change.cluster.call("recover", new Membership.Recover(shard, server, false));
+        } catch (TidelockException refusal) {
+            String message = String.valueOf(refusal.getMessage());
+            if (!message.endsWith(Membership.Recover.CONFIRM)) {
+                throw refusal;
+            }
+            return message;
+        }
+        throw new IllegalStateException("a recovery that was not confirmed has been carried out");
     }
 }

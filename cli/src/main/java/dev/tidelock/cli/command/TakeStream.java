@@ -180,7 +180,8 @@ final class TakeStream {
             Output.note("%sThe cluster keeps %s that could not be written. To get them: %s"
                     .formatted(
                             outputClosed ? "The output has closed. " : "",
-                            Output.count(unwritten, "item"),
+                            // Not all kept outcomes have been read, so their items have not been counted.
+                            keptOnly ? "the items" : Output.count(unwritten, "item"),
                             command(unwritten)));
         }
         int exitCode = switch (setback) {

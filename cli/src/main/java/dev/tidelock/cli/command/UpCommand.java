@@ -68,9 +68,14 @@ final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterFolder folder = ClusterFolder.create(directory.path);
-        LocalCluster.start(folder, layout(folder), Output::note).awaitService(Output::note);
+        LocalCluster cluster = LocalCluster.start(folder, layout(folder), Output::note);
+        cluster.awaitService(Output::note);
         ClusterFolder.Processes processes = folder.processes();
-        output.report(processes, () -> describe(folder, processes.servers()));
+        List<String> removed = cluster.removed();
+        List<ClusterFolder.Server> running = processes.servers().stream()
+                .filter(server -> !removed.contains(server.id()))
+                .toList();
+        output.report(processes, () -> describe(folder, running));
         return 0;
     }
 

@@ -158,10 +158,17 @@ public final class LocalCluster {
             }
             Thread.sleep(POLL_EVERY);
         }
-        servers.stream()
+        removed()
+                .forEach(server -> progress.accept(
+                        server + " was removed from the cluster, and stays down until its data folder is emptied."));
+    }
+
+    /** The ids of the servers that stay down. */
+    public List<String> removed() {
+        return servers.stream()
                 .filter(Daemon::wasRemoved)
-                .forEach(server -> progress.accept(server.name
-                        + " was removed from the cluster, and stays down until its data folder is emptied."));
+                .map(server -> server.name)
+                .toList();
     }
 
     private void requireAllRunning(Consumer<String> progress) throws IOException, InterruptedException {

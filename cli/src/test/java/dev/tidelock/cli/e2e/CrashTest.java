@@ -125,10 +125,11 @@ class CrashTest {
                 status.connectors().getFirst().fragments().getFirst().server());
         cluster.kill(SERVERS.stream().filter(id -> !id.equals(survivor)).toArray(String[]::new));
 
-        assertThat(cli.run("recover", "--shard", shard, "--from", survivor)
+        assertThat(cli.run("recover", "--shard", status.catalog().id(), "--from", survivor)
                         .exits(1)
                         .err())
-                .contains("may be lost", "--yes");
+                .contains("may be lost", "--yes")
+                .containsPattern("gives up its copies on s., s.");
         cli.ok("recover", "--shard", status.catalog().id(), "--from", survivor, "--yes");
         cli.ok("recover", "--shard", shard, "--from", survivor, "--yes");
         assertThat(cli.ok("take", "queue/out", "--timeout", "1m").lines()).containsExactly("1");

@@ -137,7 +137,7 @@ class LocalClusterTest {
         assertThat(cli.ok("status", "--json").json().path("servers").findValuesAsText("id"))
                 .containsExactlyInAnyOrder("s1", "s3", "s4");
         cli.ok("down", "--dir", folder);
-        assertThat(cli.ok("up", "--dir", folder).err()).contains("s2 was removed");
+        assertThat(cli.ok("up", "--dir", folder).err()).contains("s2 was removed", "Ready, with 3 servers");
         assertThat(cli.ok("take", "queue/out").lines()).containsExactly("1");
     }
 

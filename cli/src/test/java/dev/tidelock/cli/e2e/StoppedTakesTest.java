@@ -71,6 +71,19 @@ class StoppedTakesTest {
     }
 
     @Test
+    void collectStatesNoNumberOfItemsThatItHasNotCounted() throws IOException {
+        cli.ok("deploy", "examples/queue.treo", "--name", "uncounted");
+        for (int seq = 1; seq <= 3; seq++) {
+            cli.ok("put", "uncounted/in", seq);
+        }
+        cli.ok("take", "uncounted/out", "--client", "billing", "--seq", 1, "--count", 3);
+        Process collect = cli.launch("collect", "uncounted/out", "--client", "billing");
+        collect.getInputStream().close();
+
+        assertThat(new String(collect.getErrorStream().readAllBytes(), UTF_8)).doesNotContain("keeps 1 item");
+    }
+
+    @Test
     void anOutageAndThenAClosedPipeWithoutAName() throws IOException, InterruptedException {
         List<String> items = IntStream.range(0, 39)
                 .mapToObj(number -> "[" + number + ",\"" + "x".repeat(30_000) + "\"]")

@@ -118,6 +118,10 @@ final class Census {
                         .toList());
     }
 
+    boolean answered(String server) {
+        return surveys.containsKey(server);
+    }
+
     /** The copies that answered, by server. */
     Map<String, CopyReport> copies(int shard) {
         return reports.getOrDefault(shard, Map.of());

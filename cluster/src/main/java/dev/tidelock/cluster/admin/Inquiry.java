@@ -57,7 +57,9 @@ final class Inquiry {
             throw new ClusterException(
                     ClusterException.Kind.NOT_FOUND, "connector " + deployment.name() + " has no port '" + port + "'");
         }
-        if (deployment.stage() != Deployment.Stage.RUNNING && deployment.move() == null) {
+        boolean runs =
+                deployment.stage() == Deployment.Stage.RUNNING || deployment.stage() == Deployment.Stage.RETIRING;
+        if (!runs && deployment.move() == null) {
             String text = "connector " + deployment.name() + " is "
                     + deployment.stage().word();
             return List.of(new Why.Cause("structure", deployment.name(), null, text));

@@ -26,7 +26,9 @@ public record Catalog(
         Table<Integer, Shard> shards,
         Table<String, Deployment> deployments,
         Table<String, String> settings) {
-    public static final int FORMAT = 1;
+    /** Format 1 reads as this one does. Its releases must not run on what this one has written. */
+    public static final int FORMAT = 2;
+
     public static final Catalog EMPTY =
             new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Table.empty(), Table.empty());
 
@@ -40,11 +42,15 @@ public record Catalog(
     static final String REPORTED = "reported-";
 
     public Catalog {
-        if (format != FORMAT) {
+        if (format < 1 || format > FORMAT) {
             throw new UnknownFormatException("the catalog", format, FORMAT);
         }
         // Release 0.1 had none.
         settings = Objects.requireNonNullElse(settings, Table.empty());
+    }
+
+    Catalog inPresentFormat() {
+        return new Catalog(FORMAT, clusterId, version, servers, shards, deployments, settings);
     }
 
     /** The rows that changed after {@code earlier}. */

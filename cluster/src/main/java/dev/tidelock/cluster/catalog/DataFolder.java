@@ -116,12 +116,25 @@ public final class DataFolder implements AutoCloseable {
                     "the data folder " + directory + " belongs to server " + stored.server() + ", not " + server);
         }
         putBack = isCopy();
-        return stored.catalog();
+        if (stored.catalog().format() != Catalog.FORMAT) {
+            shutOutEarlierReleases(stored.catalog());
+        }
+        return stored.catalog().inPresentFormat();
+    }
+
+    /** Before any copy starts, and writes what they cannot read. A full disk must not keep the server from starting. */
+    private void shutOutEarlierReleases(Catalog catalog) {
+        try {
+            save(catalog);
+        } catch (IOException e) {
+            LOG.warn("Could not save the catalog: {}", e.toString());
+        }
     }
 
     public void save(Catalog catalog) throws IOException {
         disk.replace(
-                directory.resolve(VIEW), Codec.pack(new Stored(server, catalog)).toByteArray());
+                directory.resolve(VIEW),
+                Codec.pack(new Stored(server, catalog.inPresentFormat())).toByteArray());
         if (!putBack) {
             seal();
         }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import dev.tidelock.cluster.Server;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,12 @@ public record Shard(
 
     public Shard restingOn(List<String> next) {
         return new Shard(id, site, siteDurable, home, next, List.of(), List.of(), lentIfAmong(next));
+    }
+
+    /** After all its copies were lost. Away from its site, which may never return, it becomes an ordinary shard. */
+    public Shard startedAfreshOn(Server server) {
+        boolean keepsKind = !siteDurable || server.site().equals(site);
+        return of(id, site, siteDurable && keepsKind, keepsKind ? home : null, List.of(server.id()));
     }
 
     /** The copy that should lead. */

@@ -13,6 +13,7 @@ import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Changes.Subject;
@@ -22,6 +23,7 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Regrouping;
 import dev.tidelock.replication.Group;
 import java.time.Duration;
@@ -45,6 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class Controller implements Copy.CatalogDuty {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final Duration REVIEW_EVERY = Duration.ofMillis(500);
+    private static final Duration HAIL_EVERY = Duration.ofSeconds(2);
 
     /**
      * A deploy that has been checked.
@@ -92,11 +95,13 @@ public final class Controller implements Copy.CatalogDuty {
     private final CatalogView view;
     private final Calls calls;
     private final LeaderCalls leaders;
+    private final Leaders claims;
     private final Absences absences;
     private final Workroom deploys = new Workroom(Runtime.getRuntime().maxMemory());
     private volatile @Nullable Term current;
 
-    public Controller(MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders) {
+    public Controller(MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders, Leaders claims) {
+        this.claims = claims;
         this.config = config;
         this.view = view;
         this.calls = calls;
@@ -149,7 +154,11 @@ public final class Controller implements Copy.CatalogDuty {
                 Shard shard = edit.base().shards().get(force.shard());
                 if (shard != null) {
                     List<String> survivors = force.survivors();
-                    Shard recovered = shard.restingOn(survivors);
+                    Shard recovered = survivors.size() > 1 || shard.holders().containsAll(survivors)
+                            ? shard.restingOn(survivors)
+                            : shard.startedAfreshOn(edit.base()
+                                    .requireServer(survivors.getFirst())
+                                    .server());
                     // The survivors of an unfinished move can be too many.
                     edit.put(
                             survivors.size() > Shard.COPIES
@@ -262,6 +271,7 @@ public final class Controller implements Copy.CatalogDuty {
             Waiting.result(reconciled);
             balancing.run();
         });
+        threads.execute(() -> hailTheAbsent(writer, roster));
         threads.execute(() -> {
             reconciliation.beginTerm();
             reconciled.complete(null);
@@ -275,6 +285,19 @@ public final class Controller implements Copy.CatalogDuty {
             current = null;
             threads.shutdownNow();
         };
+    }
+
+    /** A server that comes back may know only servers that have been removed since, and so have nobody to ask. */
+    private void hailTheAbsent(CatalogWriter writer, Roster roster) {
+        while (!Waiting.stopping()) {
+            List<String> absent = writer.committed().members().stream()
+                    .filter(enrolment -> enrolment.state() != Enrolment.State.ACTIVE)
+                    .map(enrolment -> enrolment.server().id())
+                    .filter(server -> !roster.present(server))
+                    .toList();
+            absent.forEach(server -> claims.announce(Shard.CATALOG, server));
+            Waiting.sleep(HAIL_EVERY.plusMillis(20L * absent.size()));
+        }
     }
 
     private void found(CatalogWriter writer, List<String> founders) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -97,9 +98,24 @@ final class CopyPlacer {
 
     /** The shard's copies with {@code leaving} replaced; empty if that would put two on one machine, or cannot be. */
     Optional<List<String>> without(Shard shard, String leaving) {
+        return without(shard, leaving, Set.of(leaving));
+    }
+
+    /** Whether the shard's copies on all those servers have places to go to, none of which is among them. */
+    boolean canReplace(Shard shard, Set<String> leaving) {
+        Optional<List<String>> copies = Optional.of(shard.intended());
+        for (String server : shard.intended()) {
+            if (leaving.contains(server)) {
+                copies = copies.flatMap(now -> without(shard.restingOn(now), server, leaving));
+            }
+        }
+        return copies.isPresent();
+    }
+
+    private Optional<List<String>> without(Shard shard, String leaving, Set<String> barred) {
         List<String> copies = shard.copies();
         int index = copies.indexOf(leaving);
-        return best(shard, others(copies, index), server -> !server.id().equals(leaving))
+        return best(shard, others(copies, index), server -> !barred.contains(server.id()))
                 .map(server -> replaced(copies, index, server.id()))
                 .filter(next -> distinct(next, Server::machine) >= distinct(copies, Server::machine));
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -11,6 +12,8 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Drains and removes servers. It only records the wish; {@link Repairs} moves the copies. */
 final class Departures {
@@ -26,6 +29,11 @@ final class Departures {
 
     Membership.Reply drain(Membership.Drain request) {
         String server = request.server();
+        Enrolment.State state = writer.committed().requireServer(server).state();
+        if (state == Enrolment.State.REMOVED) {
+            writer.confirm();
+            throw refuse("server " + server + " was removed; to add it again, start it with an empty data folder");
+        }
         if (request.undo()) {
             writer.update(edit -> {
                 Enrolment enrolment = edit.base().requireServer(server);
@@ -33,7 +41,10 @@ final class Departures {
                     edit.put(enrolment.in(Enrolment.State.ACTIVE));
                 }
             });
-            return new Membership.Reply(server, "server " + server + " takes copies again");
+            return new Membership.Reply(
+                    server,
+                    "server " + server + " takes copies again"
+                            + (state == Enrolment.State.AWAY ? " once it is back" : ""));
         }
         empty(server);
         return new Membership.Reply(
@@ -74,23 +85,44 @@ final class Departures {
         if (leaving(enrolment)) {
             return;
         }
+        held(edit.base(), server).forEach(shard -> requireMajority(edit.base(), shard));
         CopyPlacer placer = new CopyPlacer(edit.base(), Attendance.EVERYONE);
-        for (Shard shard : held(edit.base(), server)) {
-            if (shard.intended().contains(server)
-                    && placer.without(shard.restingOn(shard.intended()), server).isEmpty()) {
-                throw new ClusterException(
-                        ClusterException.Kind.REFUSED,
-                        "no other machine" + (shard.siteDurable() ? " at site " + shard.site() : "")
-                                + " can take server " + server + "'s copy of " + Shard.label(shard.id())
-                                + "; add a server first");
+        Set<String> others = edit.base().members().stream()
+                .filter(Departures::leaving)
+                .map(other -> other.server().id())
+                .collect(Collectors.toSet());
+        Set<String> all = Sets.union(others, Set.of(server));
+        for (Shard shard : edit.base().shards().stream().toList()) {
+            boolean own = shard.intended().contains(server);
+            // It may also be the one place to which a drain that is under way can take a copy.
+            if (!placer.canReplace(shard, all) && (own || placer.canReplace(shard, others))) {
+                throw refuse("no other machine" + (shard.siteDurable() ? " at site " + shard.site() : "") + " can take "
+                        + (own ? "server " + server + "'s" : "a draining server's") + " copy of "
+                        + Shard.label(shard.id()) + "; add a server first");
             }
         }
         edit.put(enrolment.in(Enrolment.State.DRAINING));
     }
 
+    /** Only a shard's leader can give up a copy. */
+    private static void requireMajority(Catalog catalog, Shard shard) {
+        List<String> away = shard.holders().stream()
+                .filter(server -> catalog.servers().get(server) instanceof Enrolment known
+                        && known.state() == Enrolment.State.AWAY)
+                .toList();
+        if (2 * (shard.holders().size() - away.size()) <= shard.copies().size()) {
+            throw refuse(Shard.label(shard.id()) + " cannot move a copy while " + String.join(", ", away)
+                    + " stay away; start them, or `recover` it first");
+        }
+    }
+
+    private static ClusterException refuse(String message) {
+        return new ClusterException(ClusterException.Kind.REFUSED, message);
+    }
+
     private static void requireLeaving(Catalog catalog, String server) {
         if (!leaving(catalog.requireServer(server))) {
-            throw new ClusterException(ClusterException.Kind.REFUSED, "the drain of server " + server + " was undone");
+            throw refuse("the drain of server " + server + " was undone");
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,8 +137,8 @@ final class Deployer {
         return writer.definition(layout.id()) == null;
     }
 
-    /** Deploys a running connector again, to gather it where it is kept. The caller holds its lock. */
-    void placeAgain(String name) {
+    /** Deploys a running connector again, to gather it on a server and keep it there. The caller holds its lock. */
+    void placeAgain(String name, String server) {
         Layout running = writer.committed().requireDeployed(name).layout();
         Definition definition = writer.definition(running.id());
         if (definition == null) {
@@ -147,7 +148,10 @@ final class Deployer {
         var recipe = new Recipe(
                 name, definition.connector(), definition.placement(), running.digest(), geography.remoteSites());
         writer.update(edit -> edit.put(new Deployment(
-                name, Stage.FREEZING, running, place(edit, recipe).layout())));
+                name,
+                Stage.FREEZING,
+                running,
+                place(edit, recipe, running.withKeptAt(server)).layout())));
         rollouts.finish(name);
     }
 
@@ -163,13 +167,17 @@ final class Deployer {
         }
     }
 
-    /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
     private Placed place(Edit edit, Recipe recipe) {
-        Slots slots = new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites());
         Deployment running = edit.base().deployed(recipe.name());
-        Integer home = running == null ? null : slots.keep(running.layout());
+        return place(edit, recipe, running == null ? null : running.layout());
+    }
+
+    /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
+    private Placed place(Edit edit, Recipe recipe, @Nullable Layout running) {
+        Slots slots = new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites());
+        Integer home = running == null ? null : slots.keep(running);
         boolean deadLetters =
-                running != null && running.layout().buffers().stream().anyMatch(Layout.BufferPlace::holdsDeadLetters);
+                running != null && running.buffers().stream().anyMatch(Layout.BufferPlace::holdsDeadLetters);
         Plan plan;
         try {
             plan = Planner.plan(
@@ -180,8 +188,7 @@ final class Deployer {
         slots.makeUsed(plan, edit);
         Definition definition = new Definition(recipe.connector(), recipe.rules(), plan);
         edit.put(edit.version(), definition);
-        String keptAt =
-                running == null || home == null ? null : running.layout().keptAt();
+        String keptAt = running == null || home == null ? null : running.keptAt();
         return new Placed(
                 definition,
                 Layouts.of(edit.version(), recipe.digest(), definition).withKeptAt(keptAt));

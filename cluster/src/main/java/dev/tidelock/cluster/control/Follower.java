@@ -58,6 +58,7 @@ public final class Follower {
     private final Leaders leaders;
     private final Copies copies;
     private final Founding founding;
+    private final Contact contact;
     private final SharedLook refreshes;
     private final SharedLook confirmations;
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
@@ -75,6 +76,7 @@ public final class Follower {
         this.view = view;
         this.leaders = leaders;
         this.copies = copies;
+        contact = new Contact(calls, view, leaders);
         storedVersion = view.get().version();
         refreshes = new SharedLook(calls, REFRESH_PATIENCE, this::fetchLatest);
         confirmations = new SharedLook(calls, FETCH_TIMEOUT.multipliedBy(2), this::fetchConfirmed);
@@ -103,6 +105,11 @@ public final class Follower {
         return turnedAway;
     }
 
+    /** Whether no leader is heard, not even the catalog's. It is looked into only while no other shard has a copy here. */
+    public boolean isCutOff() {
+        return contact.isLost();
+    }
+
     private void follow() {
         Duration pause = MIN_RETRY;
         Deadline nextAsking = Deadline.after(Duration.ZERO);
@@ -110,6 +117,7 @@ public final class Follower {
         while (!Waiting.stopping()) {
             try {
                 beat();
+                contact.catalogAnswered();
                 newcomer = false;
                 admittedOnce = true;
                 pause = MIN_RETRY;
@@ -117,6 +125,9 @@ public final class Follower {
                 if (e.kind() == ClusterException.Kind.REFUSED) {
                     turnedAway.complete(e.getMessage());
                     return;
+                }
+                if (copies.held().stream().allMatch(shard -> shard == Shard.CATALOG)) {
+                    contact.catalogWasSilent();
                 }
                 LOG.debug("The catalog's leader did not answer: {}", e.getMessage());
                 if (!view.confirmed() && complain.passed()) {

@@ -128,22 +128,16 @@ final class Moves {
             return new Move.Reply(
                     name, layout.keptAt(), false, "Nothing moved: placement rules tie all of " + name + " elsewhere.");
         }
-        // This comes first, so that the balancer leaves the server its leads meanwhile.
-        change(name, kept -> kept.withKeptAt(server));
-        try {
-            Shard first = there.getFirst();
-            awaitLead(server, trip.map(Trip::to).orElse(first), layout);
-            if (trip.isPresent() && loose.size() <= 1) {
-                travel(writer.committed().requireDeployed(name), trip.get());
-            } else if (moves) {
-                deployer.placeAgain(name);
-            }
-        } catch (ClusterException e) {
-            if (e.kind() != ClusterException.Kind.UNAVAILABLE) {
-                change(name, kept -> kept.withKeptAt(layout.keptAt()));
-            }
-            throw e;
+        Shard target = trip.map(Trip::to).orElse(there.getFirst());
+        awaitLead(server, target, layout);
+        if (trip.isPresent() && loose.size() <= 1) {
+            travel(writer.committed().requireDeployed(name), trip.get());
+        } else if (moves) {
+            deployer.placeAgain(name, server);
         }
+        // This comes last, since a later leader that refuses the request's repeat could not take it back.
+        change(name, kept -> kept.withKeptAt(server));
+        takeLeadBack(target);
         boolean whole =
                 writer.committed().requireDeployed(name).layout().parts().size() == 1;
         return new Move.Reply(
@@ -168,13 +162,18 @@ final class Moves {
         return shards;
     }
 
-    private void awaitLead(String server, Shard shard, Layout layout) {
+    /** The balancer may have lent it. */
+    private void takeLeadBack(Shard shard) {
         writer.update(edit -> {
             Shard now = edit.base().shards().get(shard.id());
             if (now != null && now.lentTo() != null) {
                 edit.put(now.ledBy(now.intended().getFirst()));
             }
         });
+    }
+
+    private void awaitLead(String server, Shard shard, Layout layout) {
+        takeLeadBack(shard);
         Deadline deadline = Deadline.after(LEAD_PATIENCE);
         var part = new Queries.PartOf(shard.id(), layout.id());
         while (calls.answers(List.of(server), _ -> calls.call(server, Exports.SPACE, part, LOOK_PATIENCE))
@@ -183,6 +182,7 @@ final class Moves {
                 throw refuse("server " + server + " does not lead its shard yet; `status` says what it waits for");
             }
             Waiting.sleep(LEAD_POLL);
+            takeLeadBack(shard);
         }
     }
 

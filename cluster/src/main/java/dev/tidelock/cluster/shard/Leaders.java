@@ -172,7 +172,7 @@ public final class Leaders {
     }
 
     /** Tells a server that this one leads the shard, if it does. */
-    void announce(int shard, String server) {
+    public void announce(int shard, String server) {
         Long term = ownTerms.get(shard);
         if (term != null && !server.equals(transport.serverId())) {
             send(server, ANNOUNCEMENT, shard, term, "");

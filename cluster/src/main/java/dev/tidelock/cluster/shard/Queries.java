@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -85,24 +86,8 @@ public final class Queries {
     }
 
     public void serve(Calls calls) {
-        calls.serve(
-                ENDS,
-                part -> look(
-                        part.shard(),
-                        PATIENCE,
-                        (admin, done) -> done.complete(new Ends(admin.report().stream()
-                                .filter(report -> report.deployment() == part.deployment())
-                                .flatMap(report -> report.ends().stream())
-                                .toList()))));
-        calls.serve(
-                ITEMS,
-                of -> texts(
-                        of.bytes(),
-                        look(
-                                of.part().shard(),
-                                PATIENCE,
-                                (admin, done) ->
-                                        admin.items(of.part().deployment(), of.buffer(), of.limit(), done::complete))));
+        calls.serve(ENDS, this::ends);
+        calls.serve(ITEMS, this::items);
         calls.serve(
                 WHY,
                 of -> look(
@@ -134,6 +119,30 @@ public final class Queries {
         return parts.stream()
                 .flatMap(part -> Fill.of(part.deployment(), part.ends()))
                 .toList();
+    }
+
+    private Ends ends(PartOf part) {
+        return look(
+                part.shard(),
+                PATIENCE,
+                (admin, done) -> done.complete(new Ends(admin.report().stream()
+                        .filter(report -> report.deployment() == part.deployment())
+                        .flatMap(report -> report.ends().stream())
+                        .toList())));
+    }
+
+    private Items items(ItemsOf of) {
+        PartOf part = of.part();
+        List<Value> values = look(
+                part.shard(),
+                PATIENCE,
+                (admin, done) -> admin.items(part.deployment(), of.buffer(), of.limit(), done::complete));
+        if (values.isEmpty()
+                && ends(part).all().stream().noneMatch(end -> end.name().equals(of.buffer()))) {
+            throw new ClusterException(
+                    ClusterException.Kind.NOT_FOUND, "buffer " + of.buffer() + " has left shard " + part.shard());
+        }
+        return texts(of.bytes(), values);
     }
 
     private static Items texts(long room, List<Value> values) {
