@@ -244,7 +244,8 @@ export class Link {
     if (opened) {
       this.#everOpened = true;
       // Later streams go on in this generation, and are turned away once another session has opened the name.
-      this.#open = { ...this.#open, resume: false, generation: opened.generation ?? 0 };
+      const isPutPort = opened.isPutPort ?? false;
+      this.#open = { ...this.#open, resume: false, generation: opened.generation ?? 0, isPutPort };
       this.#noteCopies(stream.address, opened.fallbacks ?? []);
       this.#listener.onOpened(opened);
     }

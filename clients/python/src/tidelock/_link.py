@@ -147,6 +147,7 @@ class Link:
             # Later streams go on in this generation, and are turned away once another session has opened the name.
             self._opening.resume = False
             self._opening.generation = response.opened.generation
+            self._opening.is_put_port = response.opened.is_put_port
             self._note_copies(stream.address, response.opened.fallbacks)
             self._listener.on_opened(response.opened)
         if stream is self._current:

@@ -435,6 +435,7 @@ final class Link {
             open = open.toBuilder()
                     .setResume(false)
                     .setGeneration(opened.getGeneration())
+                    .setIsPutPort(opened.getIsPutPort())
                     .build();
             endSearch();
             noteCopies(address, opened.getFallbacksList());

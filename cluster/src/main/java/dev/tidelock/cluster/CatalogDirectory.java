@@ -10,6 +10,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.model.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,15 +33,15 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     }
 
     @Override
-    public @Nullable Route closedPort(String connector, String port) {
+    public @Nullable Route closedPort(String connector, String port, @Nullable Operation operation) {
         Deployment deployment = view.get().deployments().get(connector);
         if (deployment == null) {
             return null;
         }
-        if (deployment.layout().ports().containsKey(port)) {
+        if (deployment.layout().hasPort(port, operation)) {
             throw Waiting.unavailable(connector + " has just been deployed");
         }
-        Layout.ClosedPort closed = deployment.layout().closedPorts().get(port);
+        Layout.ClosedPort closed = deployment.layout().closedPort(port, operation);
         if (deployment.stage().settled()) {
             return closed == null
                     ? null
@@ -51,9 +52,7 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
         }
         Layout other = deployment.other();
         if (closed != null
-                || (other != null
-                        && (other.ports().containsKey(port)
-                                || other.closedPorts().containsKey(port)))) {
+                || (other != null && (other.hasPort(port, operation) || other.closedPort(port, operation) != null))) {
             throw Waiting.unavailable(connector + " is " + deployment.stage().word());
         }
         return null;

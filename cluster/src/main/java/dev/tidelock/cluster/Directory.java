@@ -15,9 +15,10 @@ public interface Directory {
     /**
      * Where the outcomes of a port that is no longer deployed are kept; null if there are none.
      *
+     * @param operation null for either
      * @throws ClusterException {@code UNAVAILABLE} if they are on their way between shards
      */
-    default @Nullable Route closedPort(String connector, String port) {
+    default @Nullable Route closedPort(String connector, String port, @Nullable Operation operation) {
         return null;
     }
 

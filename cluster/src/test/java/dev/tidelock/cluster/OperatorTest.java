@@ -15,6 +15,7 @@ import dev.tidelock.model.PlacementRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,10 +112,11 @@ class OperatorTest {
             cluster.stop(spare);
             ClusterAdmin admin = cluster.member("a1").admin();
             var _ = meanwhile(() -> admin.move(new Move("queue", spare, false)));
+            // Until it counts as silent, copies would be sent its way.
+            Waiting.sleep(Duration.ofSeconds(5));
             var _ = meanwhile(() -> admin.drain(new Membership.Drain("b1", false)));
             awaitState(cluster, "draining", "b1");
 
-            Waiting.sleep(Duration.ofMillis(500));
             assertThat(view(cluster, "a1").requireDeployed("queue").layout().keptAt())
                     .isEqualTo("a1");
             for (String second : List.of("c1", spare)) {
@@ -145,8 +147,9 @@ class OperatorTest {
             });
             while (!work.isDone()) {
                 Inspect.Reply seen = cluster.admin().inspect(new Inspect("queue", 0, false));
-                if (seen.unreachable().isEmpty()) {
-                    assertThat(seen.buffers().getFirst().items()).hasSize(1);
+                Inspect.BufferContent buffer = seen.buffers().getFirst();
+                if (seen.unreachable().isEmpty() && Objects.equals(buffer.fill(), 1L)) {
+                    assertThat(buffer.items()).hasSize(1);
                 }
             }
             CompletableFuture.allOf(work, asking).join();

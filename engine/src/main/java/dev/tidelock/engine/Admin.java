@@ -2,6 +2,7 @@ package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.List;
@@ -77,7 +78,8 @@ public interface Admin {
      * Opens a session that only reads the outcomes which a deployment keeps for a port that will not run in it again. The
      * first request that needs more ends it with {@link Problem#NO_SUCH_PORT}, and so does {@link Session#forget}.
      */
-    Session openClosed(long deployment, String port, String client, Opening opening, Caller caller);
+    Session openClosed(
+            long deployment, String port, Operation operation, String client, Opening opening, Caller caller);
 
     void remove(long deployment, Runnable saved);
 

@@ -3,8 +3,10 @@ package dev.tidelock.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.api.Undeploy;
+import io.grpc.CallOptions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,33 @@ class ClosedPortsTest {
 
         assertThat(put("renamed/in", 1, "1")).isEqualTo(put);
         assertThat(put("renamed/in", 2, "2").body()).contains("has no port named 'in'");
+    }
+
+    @Test
+    void andInBothDirectionsAfterAChangeHasTurnedTheirPortRound() throws InterruptedException {
+        cluster.deploy("turned", QUEUE.formatted("turned"));
+        Http.Answer put = put("turned/in", 1, "1");
+
+        cluster.deploy("turned", QUEUE.formatted("turned").replace("(in,", "(entry,"));
+        take("turned/out", 1);
+        call("done", "turned/out", "\"done\": 1");
+        cluster.deploy("turned", QUEUE.formatted("turned").replace("(in, out)", "(entry, in)"));
+        put("turned/entry", 1, "2");
+        Http.Answer take = take("turned/in", 1);
+
+        assertThat(take.status()).isEqualTo(200);
+        assertThat(put("turned/in", 1, "1")).isEqualTo(put);
+        assertThat(put("turned/in", 2, "2").status()).isEqualTo(400);
+        var open = Open.newBuilder().setPort("turned/in").setClient("tester").setIsPutPort(true);
+        try (var stream = new RawStream(cluster.address(), open, CallOptions.DEFAULT)) {
+            assertThat(stream.next().getOpened().getIsPutPort()).isTrue();
+        }
+
+        cluster.admin().undeploy(new Undeploy("turned", false));
+
+        assertThat(put("turned/in", 1, "1")).isEqualTo(put);
+        assertThat(take("turned/in", 1)).isEqualTo(take);
+        assertThat(call("resume", "turned/in", "\"after\": 0").body()).contains("is kept");
     }
 
     @Test

@@ -147,11 +147,8 @@ final class Recovery {
 
     private void awaitCopy(int shard, String server) {
         Deadline deadline = Deadline.after(PATIENCE);
-        while (!(Census.take(view.get(), calls, List.of(server), false)
-                                .copies(shard)
-                                .get(server)
-                        instanceof CopyReport copy
-                && (copy.stranded() || copy.leading()))) {
+        while (Census.take(view.get(), calls, List.of(server), false).copies(shard).values().stream()
+                .noneMatch(copy -> copy.stranded() || copy.leading())) {
             if (deadline.passed()) {
                 throw Waiting.unavailable("server " + server + " has yet to start its copy of " + Shard.label(shard));
             }

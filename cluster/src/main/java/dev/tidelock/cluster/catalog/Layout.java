@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the deployment's number: the version of the catalog that recorded it
  * @param digest of the connector and its placement rules
  * @param ports by name, in the connector's order
- * @param closedPorts those that run no more, and whose clients' outcomes a part keeps
+ * @param closedPorts those that run no more, and whose clients' outcomes a part keeps, by {@link ClosedPort#key}
  * @param lineage null if a release before 0.3 deployed it
  * @param keptAt the server to which an operator has moved the connector; the balancer leaves it there
  */
@@ -89,7 +90,12 @@ public record Layout(
     public record PortPlace(Operation operation, Place place) {}
 
     /** A port that runs no more, and the shard that keeps its outcomes. */
-    public record ClosedPort(Operation operation, int shard) {}
+    public record ClosedPort(Operation operation, int shard) {
+        /** A name may have been a port of each direction. */
+        public static String key(String name, Operation operation) {
+            return operation + " " + name;
+        }
+    }
 
     /**
      * The fragments on one shard that have the same {@code nodes} of the main component. Most have none, and so take a
@@ -118,6 +124,21 @@ public record Layout(
 
     public @Nullable PartPlace part(int shard) {
         return parts.stream().filter(part -> part.shard() == shard).findAny().orElse(null);
+    }
+
+    /** Without an operation, a port of either direction counts. */
+    public boolean hasPort(String name, @Nullable Operation operation) {
+        PortPlace port = ports.get(name);
+        return port != null && (operation == null || port.operation() == operation);
+    }
+
+    /** Without an operation, a port of either direction counts. */
+    public @Nullable ClosedPort closedPort(String name, @Nullable Operation operation) {
+        return (operation == null ? Stream.of(Operation.values()) : Stream.of(operation))
+                .map(each -> closedPorts.get(ClosedPort.key(name, each)))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     public Layout withKeptAt(@Nullable String server) {

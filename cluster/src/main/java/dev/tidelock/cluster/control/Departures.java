@@ -107,8 +107,9 @@ final class Departures {
     /** Only a shard's leader can give up a copy. */
     private static void requireMajority(Catalog catalog, Shard shard) {
         List<String> away = shard.holders().stream()
-                .filter(server -> catalog.servers().get(server) instanceof Enrolment known
-                        && known.state() == Enrolment.State.AWAY)
+                .map(catalog.servers()::get)
+                .filter(known -> known != null && known.state() == Enrolment.State.AWAY)
+                .map(known -> known.server().id())
                 .toList();
         if (2 * (shard.holders().size() - away.size()) <= shard.copies().size()) {
             throw refuse(Shard.label(shard.id()) + " cannot move a copy while " + String.join(", ", away)

@@ -81,7 +81,9 @@ final class Layouts {
             End.Kind kind = found.stock().kind();
             if (kind.port()) {
                 Operation operation = kind == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
-                closed.putIfAbsent(found.stock().name(), new Layout.ClosedPort(operation, found.shard()));
+                closed.putIfAbsent(
+                        Layout.ClosedPort.key(found.stock().name(), operation),
+                        new Layout.ClosedPort(operation, found.shard()));
             }
         }
         return closed;

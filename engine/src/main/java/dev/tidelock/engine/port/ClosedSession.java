@@ -26,10 +26,16 @@ public final class ClosedSession implements Session {
     private @Nullable Remains remains;
 
     public ClosedSession(
-            Context context, @Nullable PartStore part, String port, String client, Opening opening, Caller caller) {
+            Context context,
+            @Nullable PartStore part,
+            String port,
+            Operation operation,
+            String client,
+            Opening opening,
+            Caller caller) {
         this.context = context;
         this.caller = caller;
-        Remains found = part == null ? null : Remains.find(part, port, client);
+        Remains found = part == null ? null : Remains.find(part, port, operation, client);
         if (found == null || found.supersedes(opening)) {
             tellClosed();
         } else {

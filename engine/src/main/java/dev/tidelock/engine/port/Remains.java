@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a part keeps of one client at a port that no longer runs: the outcomes for {@code done < seq < nextSeq}. */
 record Remains(Operation operation, long generation, long done, long nextSeq, LongFunction<Effect.Use> outcomes) {
-    static @Nullable Remains find(PartStore part, String port, String client) {
+    static @Nullable Remains find(PartStore part, String port, Operation operation, String client) {
+        End.Kind kind = operation == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE;
         for (EndStore stored : part.ends()) {
             End end = stored.end();
-            for (Ledger ledger : end.name().equals(port) ? stored.ledgers() : List.<Ledger>of()) {
+            for (Ledger ledger : end.kind() == kind && end.name().equals(port) ? stored.ledgers() : List.<Ledger>of()) {
                 if (ledger.client().equals(client)) {
                     return new Remains(
-                            operation(end.kind()),
+                            operation,
                             stored.generations().of(ledger.lane()),
                             ledger.done(),
                             ledger.nextSeq(),
@@ -32,14 +33,14 @@ record Remains(Operation operation, long generation, long done, long nextSeq, Lo
         }
         for (Effect.Orphan orphan : part.orphans()) {
             Reader reader = new Reader(client);
-            if (orphan.name().equals(port)) {
+            if (orphan.kind() == kind && orphan.name().equals(port)) {
                 RecordReader.readInto(0, orphan.state(), reader);
             }
             if (reader.added != null) {
                 long first = reader.added.done() + 1;
                 List<Effect.Use> kept = reader.outcomes;
                 return new Remains(
-                        operation(orphan.kind()),
+                        operation,
                         reader.generation,
                         first - 1,
                         first + kept.size(),
@@ -54,10 +55,6 @@ record Remains(Operation operation, long generation, long done, long nextSeq, Lo
         return opening.arrivedNanos().isEmpty()
                 && opening.generation() != Opening.ANY_GENERATION
                 && opening.generation() != generation;
-    }
-
-    private static Operation operation(End.Kind kind) {
-        return kind == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
     }
 
     /** Picks one client's effects from those that describe a port. */

@@ -37,6 +37,7 @@ import dev.tidelock.engine.store.Store;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -267,9 +268,10 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public Session openClosed(long deployment, String port, String client, Opening opening, Caller caller) {
+    public Session openClosed(
+            long deployment, String port, Operation operation, String client, Opening opening, Caller caller) {
         AssembledPart part = parts.get(deployment);
-        return new ClosedSession(context, part == null ? null : part.store, port, client, opening, caller);
+        return new ClosedSession(context, part == null ? null : part.store, port, operation, client, opening, caller);
     }
 
     @Override

@@ -170,7 +170,8 @@ final class Errand {
             askAgain(response.getError());
         } else if (response.hasError()) {
             ApiException error = Failure.exception(response.getError());
-            if (error.failure() == Failure.NOT_FOUND && route.isClosed()) {
+            boolean unserved = error.failure() == Failure.NOT_FOUND || error.failure() == Failure.WRONG_DIRECTION;
+            if (unserved && route.isClosed()) {
                 // Its kept outcomes are final, and have none for an earlier try.
                 mayHaveHappened &= !commission.hasOperation();
             } else if (error.failure() == Failure.NOT_FOUND && response.hasOpened()) {

@@ -61,7 +61,8 @@ public final class Forwarder {
      * shortly after the timeout, and with any other failure only if the request changed nothing.
      */
     public CompletableFuture<Response> carry(
-            Request request, Grants grants, Receipt receipt, Duration timeout, Asker asker) {
+            Request asked, Grants grants, Receipt receipt, Duration timeout, Asker asker) {
+        Request request = withDirection(asked);
         PortClient client = PortClient.admit(request.getOpen(), grants);
         var batch = new Batch(request, client);
         if (!batch.rejected().isEmpty()) {
@@ -77,6 +78,15 @@ public final class Forwarder {
             }
         });
         return result;
+    }
+
+    private static Request withDirection(Request request) {
+        if (request.getPutsCount() + request.getTakesCount() == 0) {
+            return request;
+        }
+        return request.toBuilder()
+                .setOpen(request.getOpen().toBuilder().setIsPutPort(request.getPutsCount() > 0))
+                .build();
     }
 
     KnownGenerations generations() {

@@ -3,16 +3,23 @@ package dev.tidelock.server.ports;
 import com.google.common.base.CharMatcher;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
+import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.security.Grants;
+import org.jspecify.annotations.Nullable;
 
-/** One client on one port, with names that have been checked, and what its token lets it do there. */
+/**
+ * One client on one port, with names that have been checked, and what its token lets it do there.
+ *
+ * @param operation what it did or does there, if it has said. A name may have been a port of each direction.
+ */
 public record PortClient(
         String connector,
         String port,
         String client,
+        @Nullable Operation operation,
         boolean resume,
         long generation,
         long follows,
@@ -50,12 +57,24 @@ public record PortClient(
                 address.substring(0, slash),
                 address.substring(slash + 1),
                 open.getClient(),
+                operation(open),
                 open.getResume(),
                 open.getGeneration(),
                 open.getFollows(),
                 grants,
                 mayPut,
                 mayTake);
+    }
+
+    private static @Nullable Operation operation(Open open) {
+        if (open.getResume() || !open.hasIsPutPort()) {
+            return null;
+        }
+        return open.getIsPutPort() ? Operation.PUT : Operation.TAKE;
+    }
+
+    boolean fits(Route route) {
+        return operation == null || operation == route.operation();
     }
 
     public String address() {

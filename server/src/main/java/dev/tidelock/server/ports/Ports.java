@@ -8,6 +8,7 @@ import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Venue;
 import dev.tidelock.model.NearNames;
+import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
@@ -42,7 +43,7 @@ public final class Ports {
 
     /** Where the port runs, or else keeps outcomes. Fails if it does not exist, if that cannot be told just now, or if the token falls short. */
     public CompletableFuture<Route> locate(PortClient client) {
-        Route known = directory.port(client.connector(), client.port());
+        Route known = running(client);
         return known == null
                 ? locateAfresh(client)
                 : CompletableFuture.completedFuture(known).thenApply(route -> permitted(client, route));
@@ -57,7 +58,7 @@ public final class Ports {
                 .arrival(client.connector(), client.port())
                 .completeOnTimeout(null, LONGEST_HOLD_MILLIS, TimeUnit.MILLISECONDS)
                 .thenCompose(_ -> {
-                    Route route = directory.port(client.connector(), client.port());
+                    Route route = running(client);
                     return route == null || route.shard() == shard ? locateAfresh(client) : locate(client);
                 });
     }
@@ -65,11 +66,11 @@ public final class Ports {
     private CompletableFuture<Route> locateAfresh(PortClient client) {
         return directory
                 .refresh()
-                .thenCompose(answered -> answered && directory.port(client.connector(), client.port()) == null
+                .thenCompose(answered -> answered && running(client) == null
                         ? directory.confirm()
                         : CompletableFuture.completedFuture(answered))
                 .thenApply(caughtUp -> {
-                    Route route = directory.port(client.connector(), client.port());
+                    Route route = running(client);
                     if (route != null) {
                         return permitted(client, route);
                     }
@@ -78,12 +79,36 @@ public final class Ports {
                                 + "', and cannot reach the catalog");
                     }
                     // A repeat still gets its outcome. A client that resumes has none to make.
-                    Route closed = client.resume() ? null : directory.closedPort(client.connector(), client.port());
-                    if (closed == null) {
-                        throw missing(client);
+                    Route closed = client.resume() ? null : closed(client);
+                    Route found = closed == null ? directory.port(client.connector(), client.port()) : closed;
+                    if (found == null) {
+                        throw client.resume() && closed(client) != null
+                                ? Failure.NOT_FOUND.because(
+                                        describeMissing(client)
+                                                + ". What clients left at that port is kept, and is there again once it is deployed")
+                                : missing(client);
                     }
-                    return permitted(client, closed);
+                    return permitted(client, found);
                 });
+    }
+
+    private @Nullable Route running(PortClient client) {
+        Route route = directory.port(client.connector(), client.port());
+        return route != null && client.fits(route) ? route : null;
+    }
+
+    private @Nullable Route closed(PortClient client) {
+        return directory.closedPort(client.connector(), client.port(), client.operation());
+    }
+
+    /** For a request that the outcomes of a closed port do not answer. */
+    ApiException unserved(PortClient client) {
+        return isTurned(client) ? Failure.WRONG_DIRECTION.because(describeMissing(client)) : missing(client);
+    }
+
+    private boolean isTurned(PortClient client) {
+        Route route = directory.port(client.connector(), client.port());
+        return route != null && !client.fits(route);
     }
 
     ApiException missing(PortClient client) {
@@ -198,6 +223,10 @@ public final class Ports {
     }
 
     private String describeMissing(PortClient client) {
+        if (isTurned(client)) {
+            return "the port " + client.port() + " is now "
+                    + (client.operation() == Operation.PUT ? "an output" : "an input");
+        }
         List<String> ports = directory.ports(client.connector());
         if (ports.isEmpty()) {
             return "no connector named '" + client.connector() + "' is deployed"

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
+import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import io.netty.util.concurrent.Ticker;
@@ -82,7 +83,9 @@ public final class ShardSession {
                 0,
                 engine -> session = keeper == null
                         ? engine.open(client.connector(), client.port(), client.client(), opening, answers)
-                        : engine.admin().openClosed(keeper, client.port(), client.client(), opening, answers));
+                        : engine.admin()
+                                .openClosed(
+                                        keeper, client.port(), route.operation(), client.client(), opening, answers));
     }
 
     /** Passes on news of a likely successor, which only a session that lasts has a use for. */
@@ -163,6 +166,15 @@ public final class ShardSession {
         if (closed || ended) {
             return;
         }
+        if (response.hasOpened()
+                && client.operation() != null
+                && client.fits(route)
+                && response.getOpened().getIsPutPort() != (route.operation() == Operation.PUT)) {
+            // A deploy has turned the port round since it was looked up.
+            ended = true;
+            explainMissingPort();
+            return;
+        }
         ended = response.hasError() || response.hasRedirect();
         if (response.getError().getCode() == Error.Code.NO_SUCH_PORT) {
             listener.accept(response.toBuilder().clearError().build());
@@ -194,7 +206,7 @@ public final class ShardSession {
         if (stream) {
             ports.dismissals.add(route, client);
         }
-        return lastResponse(ports.missing(client));
+        return lastResponse(stream ? ports.missing(client) : ports.unserved(client));
     }
 
     /** Ends a stream that cannot be served. If the cause may pass, the client is told to try again. */

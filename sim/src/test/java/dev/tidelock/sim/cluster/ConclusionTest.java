@@ -8,6 +8,7 @@ import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,12 +83,12 @@ class ConclusionTest {
         order(cluster, admin -> admin.retire(deployment, () -> {}));
 
         String context = fault + " on shard " + victim + " at " + moment;
-        Service writer = cluster.openClosed("in");
+        Service writer = cluster.openClosed("in", Operation.PUT);
         IntStream.range(0, PUTS).forEach(item -> writer.put(Service.item(item)));
         cluster.run(20);
         assertThat(writer.completions()).as(context).isGreaterThanOrEqualTo(in.completions());
         for (String port : List.of("x", "y")) {
-            Service reader = cluster.openClosed(port);
+            Service reader = cluster.openClosed(port, Operation.TAKE);
             IntStream.range(0, PUTS).forEach(_ -> reader.take());
             cluster.run(20);
             assertThat(reader.taken)
@@ -113,8 +114,8 @@ class ConclusionTest {
         order(cluster, admin -> admin.conclude(deployment, decisions, () -> {}));
         order(cluster, admin -> admin.retire(deployment, () -> {}));
 
-        Service writer = cluster.openClosed("in");
-        Service reader = cluster.openClosed("out");
+        Service writer = cluster.openClosed("in", Operation.PUT);
+        Service reader = cluster.openClosed("out", Operation.TAKE);
         IntStream.range(0, PUTS).forEach(item -> writer.put(Service.item(item)));
         IntStream.range(0, PUTS).forEach(_ -> reader.take());
         cluster.run(20);

@@ -12,6 +12,7 @@ import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -246,8 +247,8 @@ final class Lockstep {
     }
 
     /** After an undeploy. */
-    Service openClosed(String port) {
-        return new Service(this, port, plan.parts().getFirst().deployment());
+    Service openClosed(String port, Operation operation) {
+        return new Service(this, port, operation, plan.parts().getFirst().deployment());
     }
 
     Service resume(String port, String client) {

@@ -29,11 +29,13 @@ final class Service implements Caller {
     }
 
     /** The port's usual client, on a port that runs no more. */
-    Service(Lockstep cluster, String port, long deployment) {
+    Service(Lockstep cluster, String port, Operation operation, long deployment) {
         this.cluster = cluster;
         Opening opening = new Opening(false, Opening.ANY_GENERATION, OptionalLong.empty());
-        this.session =
-                cluster.hostOf(port).engine.admin().openClosed(deployment, port, port + "-client", opening, this);
+        this.session = cluster.hostOf(port)
+                .engine
+                .admin()
+                .openClosed(deployment, port, operation, port + "-client", opening, this);
     }
 
     static Value item(long number) {
