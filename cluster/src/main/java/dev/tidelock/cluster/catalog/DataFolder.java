@@ -125,6 +125,10 @@ public final class DataFolder implements AutoCloseable {
     /** Before any copy starts, and writes what they cannot read. A full disk must not keep the server from starting. */
     private void shutOutEarlierReleases(Catalog catalog) {
         try {
+            if (putBack) {
+                // The file that shows it is about to be replaced, and no view has an empty seal.
+                disk.replace(directory.resolve(SEAL), new byte[0]);
+            }
             save(catalog);
         } catch (IOException e) {
             LOG.warn("Could not save the catalog: {}", e.toString());
