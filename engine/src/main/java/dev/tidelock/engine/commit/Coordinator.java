@@ -7,6 +7,8 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.VoteTiming;
+import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -44,6 +46,8 @@ public final class Coordinator {
     private static final int LONG_ROUTE_HOPS = 8;
 
     private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(75);
+
+    /** How long a round waits for the places that it counts on, beyond the time of its votes. */
     private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final Comparator<Round> BY_NEXT_STEP = Comparator.comparingLong(
@@ -206,6 +210,16 @@ public final class Coordinator {
     void recover(Effect.Commit commit) {
         context.count(Counter.RECOVERED_COMMITS);
         decisions.keep(commit);
+    }
+
+    /** Has a fragment that has never voted do so on a round that does not exist, to learn how long its votes take. */
+    public void time(Piece piece) {
+        if (!piece.isOwn() && piece.votes.isUnknown()) {
+            RoundId id = context.newRound(region.id, region.part.self);
+            piece.votes.missed(id.number(), context.nowNanos);
+            relay.forward(Wire.notice(Messages.Notice.Kind.LOOK, id, piece.route, Round.WHOLE)
+                    .build());
+        }
     }
 
     public void lose(Piece piece) {
@@ -444,7 +458,8 @@ public final class Coordinator {
         }
         for (Round round : undecided.values()) {
             long ageNanos = context.nowNanos - round.askedNanos;
-            if (ageNanos > ROOM_WAIT_NANOS && !round.expectedRoom.isEmpty()) {
+            if (!round.expectedRoom.isEmpty()
+                    && ageNanos > ROOM_WAIT_NANOS + VoteTiming.usualNanos(round.shares.keySet())) {
                 round.expectedRoom.clear();
                 reconsider();
             }

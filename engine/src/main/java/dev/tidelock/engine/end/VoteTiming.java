@@ -21,10 +21,14 @@ public final class VoteTiming {
     private static final int RECENT_VOTES = 12;
 
     private static final long SHORTEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-    private static final long LONGEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** For the claim to take effect, for a round that began before that to fail and let go, and for the next. */
+    private static final int CLAIM_VOTES = 4;
+
+    private static final int AVERAGED_VOTES = 8;
 
     private long usualNanos = FIRST_GUESS_NANOS;
-    private boolean hasVoted;
+    private int averagedVotes;
     private int overdueRounds;
 
     /** What the route takes, which is never forgotten. 0 before the first vote. */
@@ -53,17 +57,25 @@ public final class VoteTiming {
 
     /** How long a claim lasts: enough for the rounds below to end, and for one that involves the slowest. */
     public static long claimNanos(Collection<Piece> pieces) {
-        long longestNanos =
-                pieces.stream().mapToLong(piece -> piece.votes.usualNanos).max().orElse(0);
-        return Math.min(LONGEST_CLAIM_NANOS, SHORTEST_CLAIM_NANOS + 3 * longestNanos);
+        return SHORTEST_CLAIM_NANOS + CLAIM_VOTES * usualNanos(pieces);
+    }
+
+    /** For a round that involves them all. */
+    public static long usualNanos(Collection<Piece> pieces) {
+        return pieces.stream().mapToLong(piece -> piece.votes.usualNanos).max().orElse(0);
     }
 
     public void voted(long askedNanos, long nowNanos) {
-        hasVoted = true;
+        averagedVotes = Math.min(AVERAGED_VOTES, averagedVotes + 1);
         long tookNanos = nowNanos - askedNanos;
-        usualNanos += (tookNanos - usualNanos) / 8;
+        usualNanos += (tookNanos - usualNanos) / averagedVotes;
         quickestNanos = quickestNanos == 0 ? tookNanos : Math.min(quickestNanos, tookNanos);
         noteSlowest(tookNanos, nowNanos);
+    }
+
+    /** Whether it has never voted, and owes no vote that would show how long one takes. */
+    public boolean isUnknown() {
+        return averagedVotes == 0 && missedRound == 0;
     }
 
     /** A round has been decided without the fragment's vote. */
@@ -76,7 +88,9 @@ public final class VoteTiming {
 
     /** A vote has come after its round's decision. One stall can only treble the wait, however long it was. */
     public void votedTooLate(long round, long nowNanos) {
-        if (round == missedRound) {
+        if (round == missedRound && averagedVotes == 0 && !isHopeless(missedAskedNanos, nowNanos)) {
+            voted(missedAskedNanos, nowNanos);
+        } else if (round == missedRound) {
             noteSlowest(Math.min(nowNanos - missedAskedNanos, giveUpNanos(nowNanos)), nowNanos);
         }
         if (round >= missedRound) {
@@ -101,7 +115,7 @@ public final class VoteTiming {
 
     /** How long a vote may take without being late. */
     public long lateNanos() {
-        return hasVoted ? PATIENCE_NANOS + 2 * usualNanos : FIRST_PATIENCE_NANOS;
+        return averagedVotes > 0 ? PATIENCE_NANOS + 2 * usualNanos : FIRST_PATIENCE_NANOS;
     }
 
     /** Whether the fragment owes a vote on an overdue round. It is left out of new steps meanwhile. */

@@ -9,7 +9,9 @@ import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ final class Claims {
     private final Negotiation negotiation;
     private final Region region;
     private final Context context;
-    private int claimsFromAbove;
+    private final Set<Object> claimsFromAbove = new HashSet<>(0);
     private boolean watching;
     private boolean shortRound;
     private long pauseNanos = WAIT_NANOS;
@@ -43,19 +45,35 @@ final class Claims {
     }
 
     boolean isYielding() {
-        return claimsFromAbove > 0;
+        return !claimsFromAbove.isEmpty();
     }
 
     void receive(Messages.Claim claim) {
-        claimsFromAbove++;
+        Object lease = new Object();
+        claimsFromAbove.add(lease);
         context.timers.after(claim.getNanos(), () -> {
-            claimsFromAbove--;
+            claimsFromAbove.remove(lease);
             region.schedule();
         });
         tellChildren(claim);
     }
 
-    void noteShortRound() {
+    /** Whoever made the claims may be out of reach now. */
+    void noteNewPath() {
+        if (isYielding()) {
+            claimsFromAbove.clear();
+            region.schedule();
+        }
+    }
+
+    /** A lower step that took one of its ends may have been heard of at any time during the round. */
+    void noteShortRound(List<LiveEnd> ends) {
+        long nowTicket = context.ticket();
+        if (ends.stream()
+                .anyMatch(end -> end instanceof MirrorEnd mirror
+                        && nowTicket - mirror.busyTicket < mirror.piece.votes.lateNanos())) {
+            noteBusy();
+        }
         shortRound = watching;
     }
 
@@ -76,6 +94,7 @@ final class Claims {
         }
         long claimNanos = VoteTiming.claimNanos(negotiation.subtree.pieces());
         context.count(Counter.CLAIMS);
+        negotiation.timeVotes();
         tellChildren(Messages.Claim.newBuilder().setNanos(claimNanos).build());
         context.timers.after(claimNanos, () -> {
             // A claim that did not help is tried less and less often, but a new request does not wait for that.

@@ -25,7 +25,7 @@ final class Gathering {
     private static final long REVIEW_MILLIS = 50;
     private static final int ENDS_EXAMINED_AT_A_TIME = 16;
 
-    /** An end that has not been used for so long is not waited for. */
+    /** An end that has not been used for so long is not waited for, unless an attempt lasts longer. */
     private static final long BUSY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** In times that a vote may take: for the reservation, for the rounds under way, and for the step's own. */
@@ -117,9 +117,10 @@ final class Gathering {
                 .max()
                 .orElse(0);
         long attemptNanos = ATTEMPT_VOTES * voteNanos;
+        long busyNanos = Math.max(BUSY_NANOS, attemptNanos);
         pauses.values().removeIf(ticket -> ticket < nowTicket);
         // A request may then be in one round after another, with partners that expire.
-        boolean fallingShort = nowTicket - shortRoundTicket < BUSY_NANOS;
+        boolean fallingShort = nowTicket - shortRoundTicket < busyNanos;
         List<Lane> waiting = IntStream.range(0, view.size())
                 .mapToObj(view::end)
                 .filter(end -> !end.definition.lossy() && !end.leftToParent && !pauses.containsKey(end))
@@ -133,12 +134,13 @@ final class Gathering {
         Patience patience = new Allowance(context).renew(view);
         for (Lane lane : waiting) {
             long waitedNanos = nowTicket - lane.waitingSince();
-            List<LiveEnd> ends = step(lane.end, view, nowTicket, patience);
+            List<LiveEnd> ends = step(lane.end, view, nowTicket - busyNanos, patience);
             long unusedNanos = fallingShort ? waitedNanos : Math.min(waitedNanos, nowTicket - lastUse(lane.end));
             // A child that may see the whole step has the first try. Otherwise a lone partner is reserved anyway.
             if (ends.size() > 1
                     && (Reservations.areBehindOneChild(ends) ? unusedNanos > 2 * attemptNanos : ends.size() > 2)) {
                 context.count(Counter.GATHERINGS);
+                negotiation.timeVotes();
                 attempt = new Attempt(lane, lane.position(), ends, nowTicket + attemptNanos);
                 pauses.put(
                         lane.end,
@@ -151,12 +153,12 @@ final class Gathering {
     }
 
     /** The ends of a step that the waiting one could have with ready and busy ones. */
-    private static List<LiveEnd> step(LiveEnd waiting, View view, long nowTicket, Patience patience) {
+    private static List<LiveEnd> step(LiveEnd waiting, View view, long busyTicket, Patience patience) {
         try {
             List<Integer> partners = view.automaton.partners(
                     waiting.viewIndex,
                     index -> index == waiting.viewIndex
-                            || (!view.end(index).leftToParent && nowTicket - lastUse(view.end(index)) < BUSY_NANOS),
+                            || (!view.end(index).leftToParent && lastUse(view.end(index)) > busyTicket),
                     patience);
             return Stream.concat(Stream.of(waiting), partners.stream().map(view::end))
                     .toList();

@@ -135,9 +135,14 @@ public final class Negotiation {
     public void noteShortRound(List<LiveEnd> ends) {
         // A race with a child for its own steps is one to lose.
         if (!ends.isEmpty() && !Reservations.areBehindOneChild(ends)) {
-            claims.noteShortRound();
+            claims.noteShortRound(ends);
         }
         gathering.noteShortRound();
+    }
+
+    /** How long ends are kept for a starved step follows from the times of votes, and such a step may never have had one. */
+    void timeVotes() {
+        subtree.pieces().forEach(commit.coordinator::time);
     }
 
     public boolean seesOthers() {

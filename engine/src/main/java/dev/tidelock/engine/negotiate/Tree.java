@@ -149,6 +149,7 @@ final class Tree {
             neighbours.forEach(this::greet);
             negotiation.commit.noteNewWay();
             negotiation.offers.noteNewPath();
+            negotiation.claims.noteNewPath();
             if (newParent) {
                 region.context.count(Counter.TREE_CHANGES);
                 negotiation.offers.restart();

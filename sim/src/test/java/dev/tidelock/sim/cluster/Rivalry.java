@@ -15,9 +15,12 @@ import java.util.stream.Stream;
  * asks for one thing at a time, and must be served again and again.
  */
 final class Rivalry {
-    private static final int LONGEST_ROUND_TRIP_MILLIS = 150;
-    private static final long RUN_MILLIS = 15_000;
-    private static final long LONGEST_WAIT_MILLIS = 5000;
+    /** Stretches the round trips, and the run and its limit with them. */
+    private static final int SCALE = Integer.getInteger("rivalry.scale", 1);
+
+    private static final int LONGEST_ROUND_TRIP_MILLIS = 150 * SCALE;
+    private static final long RUN_MILLIS = 15_000L * SCALE;
+    private static final long LONGEST_WAIT_MILLIS = 5000L * SCALE;
 
     /** Each step has two ports at most, so a request is enabled whenever a partner comes, however seldom. */
     private static final List<String> PAIRS = List.of(
