@@ -1,97 +1,138 @@
 package dev.tidelock.compiler;
 
+import com.google.common.collect.Sets;
+import dev.tidelock.compiler.Moves.Move;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What a channel's own rules do to the items in its cells, as labels that are plain if they only pass them on. Cells that hold a
- * state or a count play no part.
- *
- * @param storing the expressions and conditions that an item passes on its way into a cell
- * @param giving those on its way out
+ * What a channel's own rules do to the item in one of its cells, as labels of the expressions and conditions on its way.
+ * They are plain for a cell that no input's value reaches, such as a state or a count.
  */
-record CellRules(long storing, long giving) {
-    static final CellRules PLAIN = new CellRules(FlowGraph.PLAIN, FlowGraph.PLAIN);
+final class CellRules {
+    private final Primitive.Rules channel;
+    private final Moves moves;
+    private final Term cell;
+    private final boolean register;
 
-    static CellRules of(Primitive.Rules channel, int cell) {
-        List<Rule> rules = channel.rules();
-        Set<Integer> itemCells = rules.stream()
-                .flatMap(rule -> rule.updates().stream())
-                .filter(update -> has(update.term(), leaf -> isFromElsewhere(leaf, update.target())))
-                .map(Rule.Assignment::target)
-                .collect(Collectors.toSet());
-        if (!itemCells.contains(cell)) {
-            return PLAIN;
+    /** The inputs and cells from which its content comes, and the cells to which it goes. Both have the cell itself. */
+    private final Set<Term> upstream;
+
+    private final Set<Term> downstream;
+    private final boolean holdsItems;
+
+    /** The rules that write it, if it is a register. */
+    private final Set<Rule> replacing;
+
+    CellRules(Primitive.Rules channel, Moves moves, int cell, boolean register) {
+        this.channel = channel;
+        this.moves = moves;
+        this.cell = new Term.Memory(cell);
+        this.register = register;
+        upstream = moves.upstreamOf(Set.of(this.cell));
+        downstream = moves.downstreamOf(cell);
+        holdsItems = upstream.stream().anyMatch(Term.Input.class::isInstance);
+        Set<Term> own = Set.of(this.cell);
+        replacing = rulesOf(moves.all.stream().filter(move -> register && move.fillsOneOf(own)));
+    }
+
+    /** For the way into the cell. */
+    long storing() {
+        return sum(moves.all.stream()
+                .filter(move -> move.fillsOneOf(upstream) && !(move.term() instanceof Term.Empty))
+                .map(move -> Hashes.of(label(move), guards(move, this::judgesNewcomer))));
+    }
+
+    /** For the way from the cell to an output, if there is one. An item that leaves unread goes with what its rule gives. */
+    OptionalLong giving(int output) {
+        Set<Rule> releasing = rulesOf(emptying());
+        List<Move> exits = moves.all.stream()
+                .filter(move -> !move.toCell() && move.target() == output)
+                .filter(move -> move.readsOneOf(downstream) || releasing.contains(move.rule()))
+                .toList();
+        if (exits.isEmpty()) {
+            return OptionalLong.empty();
         }
-        Predicate<Term> held = leaf -> leaf instanceof Term.Memory memory && itemCells.contains(memory.cell());
-        Stream<Long> storing = rules.stream().map(rule -> {
-            List<Term> stored = rule.updates().stream()
-                    .filter(update -> itemCells.contains(update.target()) && !(update.term() instanceof Term.Empty))
-                    .map(Rule.Assignment::term)
-                    .toList();
-            return label(stored, rule.guards(), Term.Input.class::isInstance);
-        });
-        Stream<Long> giving = rules.stream().map(rule -> {
-            List<Term> given = Stream.concat(
-                            rule.outputs().stream().map(Rule.Assignment::term),
-                            rule.updates().stream()
-                                    .filter(update ->
-                                            has(update.term(), leaf -> isFromElsewhere(leaf, update.target())))
-                                    .map(Rule.Assignment::term))
-                    .filter(term -> has(term, held))
-                    .toList();
-            return label(given, rule.guards(), held);
-        });
-        return new CellRules(sum(storing.distinct()), sum(giving.distinct()));
+        Set<Term> way = Sets.intersection(
+                downstream, moves.upstreamOf(Terms.union(exits.stream().map(Move::sources))));
+        // Nothing could empty a register for an edit of the rules that compute it from itself, so those are its way in.
+        Set<Term> later = register ? Sets.difference(way, upstream) : way;
+        return OptionalLong.of(sum(Stream.concat(
+                        exits.stream(),
+                        moves.all.stream().filter(move -> move.fillsOneOf(later) && move.readsOneOf(way)))
+                .map(move -> Hashes.of(label(move), guardsOnHeld(move, way)))));
     }
 
-    private static boolean isFromElsewhere(Term leaf, int cell) {
-        return leaf instanceof Term.Input || (leaf instanceof Term.Memory memory && memory.cell() != cell);
+    /** For the conditions on which the item is let go, whether or not an output gets it. */
+    long releasing() {
+        return sum(emptying().map(move -> guardsOnHeld(move, downstream)));
     }
 
-    private static long label(List<Term> terms, List<Guard> guards, Predicate<Term> item) {
-        return terms.isEmpty()
-                ? FlowGraph.PLAIN
-                : sum(terms.stream().map(CellRules::label))
-                        + sum(guards.stream().map(guard -> label(guard, item)));
+    private Stream<Move> emptying() {
+        return moves.all.stream().filter(move -> move.fillsOneOf(downstream) && move.term() instanceof Term.Empty);
     }
 
-    private static long label(Guard guard, Predicate<Term> item) {
+    private static Set<Rule> rulesOf(Stream<Move> chosen) {
+        return chosen.map(Move::rule).collect(Collectors.toSet());
+    }
+
+    private boolean judgesNewcomer(Set<Term> read) {
+        return read.stream()
+                .anyMatch(place -> place instanceof Term.Input || (upstream.contains(place) && !place.equals(cell)));
+    }
+
+    /** A condition that compares a register with what is to replace it judges the newcomer, like a threshold. */
+    private long guardsOnHeld(Move move, Set<Term> way) {
+        boolean replaces = replacing.contains(move.rule());
+        return guards(move, read -> !Collections.disjoint(read, way) && !(replaces && judgesNewcomer(read)));
+    }
+
+    private long guards(Move move, Predicate<Set<Term>> counts) {
+        return sum(move.rule().guards().stream()
+                .filter(guard -> counts.test(Terms.read(guard)))
+                .map(this::label));
+    }
+
+    private long label(Move move) {
+        return Hashes.of(move.toCell() ? label(new Term.Memory(move.target())) : FlowGraph.PLAIN, label(move.term()));
+    }
+
+    /** Plain if it only asks whether a cell is full. */
+    private long label(Guard guard) {
         return switch (guard) {
-            case Guard.Equal equal ->
-                has(equal.left(), item) || has(equal.right(), item)
-                        ? label(equal.left()) + label(equal.right())
-                        : FlowGraph.PLAIN;
-            case Guard.Not not -> -sum(not.guards().stream().map(each -> label(each, item)));
+            case Guard.Equal(Term.Memory _, Term.Empty _), Guard.Equal(Term.Empty _, Term.Memory _) -> FlowGraph.PLAIN;
+            case Guard.Equal(Term left, Term right) -> label(left) + label(right);
+            case Guard.Not(List<Guard> guards) -> {
+                long all = sum(guards.stream().map(this::label));
+                yield all == FlowGraph.PLAIN ? all : Hashes.of(Hashes.of("not"), all);
+            }
         };
     }
 
-    private static long label(Term term) {
+    private long label(Term term) {
         return switch (term) {
             case Term.Cel cel ->
-                Hashes.of(
-                        Hashes.of(cel.expression()),
-                        sum(cel.arguments().stream().map(CellRules::label)));
+                cel.arguments().stream()
+                        .mapToLong(this::label)
+                        .reduce(Hashes.of(cel.variables() + cel.expression()), Hashes::of);
             case Term.Constant constant -> Hashes.of(constant.value().toString());
-            case Term.Empty _, Term.Input _, Term.Memory _ -> FlowGraph.PLAIN;
+            case Term.Input input -> Hashes.of("input " + input.index());
+            case Term.Memory memory ->
+                Hashes.of("cell " + channel.cells().get(memory.cell()).name());
+            case Term.Empty _ -> FlowGraph.PLAIN;
         };
     }
 
-    /** Whether one of the term's leaves is such a one. */
-    static boolean has(Term term, Predicate<Term> leaf) {
-        return term instanceof Term.Cel cel
-                ? cel.arguments().stream().anyMatch(argument -> has(argument, leaf))
-                : leaf.test(term);
-    }
-
-    private static long sum(Stream<Long> labels) {
-        return labels.mapToLong(Long::longValue).sum();
+    private long sum(Stream<Long> labels) {
+        return holdsItems ? labels.distinct().mapToLong(Long::longValue).sum() : FlowGraph.PLAIN;
     }
 }

@@ -25,15 +25,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds all that holds items in one planned connector, and the {@link Profile} of each. */
 final class Holders {
     private static final long ANY_PORT = Hashes.of("port");
 
-    private record Found(Holder holder, String sort, int vertex, long tokens, CellRules rules) {}
+    private record Found(
+            Holder holder,
+            String sort,
+            int vertex,
+            long tokens,
+            @Nullable CellRules rules) {}
 
     final List<Profile> profiles = new ArrayList<>();
     final List<Holder> deadLetters = new ArrayList<>();
@@ -56,10 +63,8 @@ final class Holders {
     private final BitSet prefilled = new BitSet();
     private final BitSet spouts = new BitSet();
 
-    /** The channels that make the contents of their cells from earlier ones. */
-    private final BitSet remembering = new BitSet();
-
-    private final Totals totals = new Totals();
+    private final ValueFlow values = new ValueFlow();
+    private final Totals totals;
     private final Map<String, Integer> readers = new HashMap<>();
     private final Circuits circuits;
 
@@ -74,6 +79,7 @@ final class Holders {
                 .filter(channel -> !Wiring.isFifo(channel))
                 .forEach(channel -> addChannel(channel, cellNames));
         circuitLimit = graph.size();
+        totals = findTotals();
         circuits = profile();
     }
 
@@ -84,14 +90,11 @@ final class Holders {
 
     /** The holders into which the contents of these can get once they have left them. */
     List<Profile> beyond(Collection<Profile> sources) {
-        List<Integer> starts = new ArrayList<>();
-        for (Profile source : sources) {
-            graph.edges(source.vertex(), Direction.DOWN).forEach(edge -> starts.add(edge.to()));
-            if (remembering.get(source.vertex())) {
-                starts.add(source.vertex());
-            }
-        }
-        return within(graph.reach(starts, Direction.DOWN));
+        Predicate<Holder> reached =
+                totals.beyond(sources.stream().map(Profile::holder).toList());
+        return profiles.stream()
+                .filter(profile -> reached.test(profile.holder()))
+                .toList();
     }
 
     /** These holders, and all that are upstream or downstream of them. */
@@ -201,12 +204,9 @@ final class Holders {
             long tokens = initial.stream()
                     .mapToLong(token -> Hashes.of(token.toString()))
                     .sum();
-            found.add(new Found(
-                    new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers, false),
-                    "",
-                    vertex,
-                    tokens,
-                    CellRules.PLAIN));
+            Holder holder = new Holder(End.Kind.POP, lineNames.buffer(from, to), buffers, false);
+            values.addBuffer(vertex, holder);
+            found.add(new Found(holder, "", vertex, tokens, null));
         }
     }
 
@@ -234,10 +234,11 @@ final class Holders {
         }
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
-            totals.addRules(vertex, rules, channel.inputs().size());
             prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));
-            remembering.set(vertex, updates(rules).anyMatch(update -> readsCell(update.term())));
-            Set<Integer> emptied = updates(rules)
+            Moves moves = new Moves(rules);
+            List<Holder> cells = new ArrayList<>();
+            Set<Integer> emptied = rules.rules().stream()
+                    .flatMap(rule -> rule.updates().stream())
                     .filter(update -> update.term() instanceof Term.Empty)
                     .map(Rule.Assignment::target)
                     .collect(Collectors.toSet());
@@ -247,17 +248,21 @@ final class Holders {
                 Holder holder = new Holder(End.Kind.CELL, slot.name(), List.of(slot), !emptied.contains(index));
                 long token =
                         cell.initial() == null ? 0 : Hashes.of(cell.initial().toString());
-                found.add(new Found(holder, cell.name(), vertex, token, CellRules.of(rules, index)));
+                found.add(new Found(
+                        holder, cell.name(), vertex, token, new CellRules(rules, moves, index, holder.register())));
+                cells.add(holder);
             }
+            values.addRules(vertex, channel, moves, cells);
         }
     }
 
-    private static Stream<Rule.Assignment> updates(Primitive.Rules rules) {
-        return rules.rules().stream().flatMap(rule -> rule.updates().stream());
-    }
-
-    static boolean readsCell(Term term) {
-        return CellRules.has(term, Term.Memory.class::isInstance);
+    private Totals findTotals() {
+        values.trace(graph);
+        BitSet feeding = graph.reach(readers.values(), Direction.UP);
+        List<Integer> puts = ports.keySet().stream()
+                .filter(port -> graph.edges(port, Direction.UP).isEmpty())
+                .toList();
+        return new Totals(values, puts, readers.values(), feeding::get);
     }
 
     private Circuits profile() {
@@ -276,12 +281,6 @@ final class Holders {
                 graph, List.copyOf(ports.keySet()), vertex -> graph.label(vertex) + tokens.position(vertex));
         found.forEach(each -> treatments.addHolder(each.vertex()));
         Treatments.Routes routes = treatments.trace(ways, gates);
-        found.forEach(each -> totals.addHolder(each.vertex(), each.holder()));
-        BitSet total = totals.in(
-                graph,
-                ports.keySet().stream()
-                        .filter(port -> graph.edges(port, Direction.UP).isEmpty())
-                        .toList());
         for (Found each : found) {
             int vertex = each.vertex();
             Holder holder = each.holder();
@@ -296,9 +295,8 @@ final class Holders {
                     ways.past(vertex, Direction.DOWN, out),
                     ways.past(vertex, Direction.DOWN, shapes),
                     surroundings.of(vertex),
-                    // A total is no item, and so what makes it may be edited.
-                    routes.of(vertex, holder.register() && total.get(vertex) ? CellRules.PLAIN : each.rules()),
-                    total.get(vertex),
+                    routes.of(vertex, each.rules()),
+                    totals.has(holder),
                     tokens.places(vertex),
                     Wiring.isMain(holder.name()) ? holder.name() : "",
                     each.tokens(),

@@ -12,10 +12,19 @@ import java.util.List;
  * elsewhere too: by a partner in the other branch, or by a missing credit if that branch holds nothing.
  */
 final class Joins {
-    /** For how many other branches a holder's items must have a partner, and for how many a credit. */
-    record Debts(int partners, int credits) {
+    /**
+     * For how many other branches a holder's items must have a partner, and for how many a credit.
+     *
+     * @param avoided how many joins of the same stream it is not in a branch of
+     */
+    record Debts(int partners, int credits, int avoided) {
         boolean exceed(Debts other) {
             return partners > other.partners || credits > other.credits;
+        }
+
+        /** Whether the heir is no longer in a branch of a join that may still be there, and still count its items. */
+        boolean areLeftBy(Debts heir) {
+            return exceed(heir) && heir.avoided > avoided;
         }
     }
 
@@ -23,12 +32,14 @@ final class Joins {
     private final BitSet holders;
     private final int[] partners;
     private final int[] credits;
+    private final int[] avoided;
 
     Joins(FlowGraph graph, Ways ways, BitSet holders, BitSet joins) {
         this.graph = graph;
         this.holders = holders;
         partners = new int[graph.size()];
         credits = new int[graph.size()];
+        avoided = new int[graph.size()];
         PortSet[] above = ways.ports(
                 Direction.UP,
                 vertex -> holders.get(vertex) ? PortSet.of(Integer.toString(vertex), true) : PortSet.NONE);
@@ -56,7 +67,7 @@ final class Joins {
     }
 
     Debts of(int holder) {
-        return new Debts(partners[holder], credits[holder]);
+        return new Debts(partners[holder], credits[holder], avoided[holder]);
     }
 
     private void weigh(List<Integer> inputs) {
@@ -69,13 +80,15 @@ final class Joins {
             once.or(upstream);
             branches.add(upstream);
         }
-        BitSet forked = graph.reach(shared.stream().boxed().toList(), Direction.DOWN, once::get);
+        BitSet forked = graph.reach(shared.stream().boxed().toList(), Direction.DOWN);
         branches.removeIf(branch -> !branch.intersects(shared));
         for (BitSet branch : branches) {
             branch.and(forked);
             branch.andNot(shared);
             branch.and(holders);
         }
+        branches.forEach(forked::andNot);
+        forked.stream().forEach(vertex -> avoided[vertex]++);
         int direct = (int) branches.stream().filter(BitSet::isEmpty).count();
         for (BitSet branch : branches) {
             branch.stream().forEach(holder -> {

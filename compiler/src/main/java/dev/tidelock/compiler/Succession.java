@@ -197,6 +197,10 @@ public final class Succession {
                 && heir.treatment().debts().exceed(profile.treatment().debts())) {
             return "would lie before a new join, for which its items have no partners or credits";
         }
+        if (!profile.holder().register()
+                && profile.treatment().debts().areLeftBy(heir.treatment().debts())) {
+            return "would no longer lie between a fork and its join, though its items have left partners or taken credits";
+        }
         if (old.bypasses(profile, heir)) {
             return "would gain a reader that may have had the same items already";
         }

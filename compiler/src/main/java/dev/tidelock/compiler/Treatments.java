@@ -7,16 +7,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Finds each holder's {@link Profile.Treatment}: the expressions that its items have passed, and those that they will. */
 final class Treatments {
     private static final PortSet DRAIN = PortSet.of("/drain", true);
 
-    /** The treatment of the holder at a vertex, given what its own rules do. */
+    /** The treatment of the holder at a vertex, given what its own rules do if it is a cell. */
     interface Routes {
-        Profile.Treatment of(int vertex, CellRules rules);
+        Profile.Treatment of(int vertex, @Nullable CellRules rules);
     }
 
     private final Wiring wiring;
@@ -70,12 +73,21 @@ final class Treatments {
         PortSet[] after =
                 ways.routes(Direction.DOWN, vertex -> namedPorts.getOrDefault(vertex, end(vertex)), own, checks);
         PortSet[] common = ways.routes(Direction.DOWN, vertex -> ports.getOrDefault(vertex, end(vertex)), own, checks);
-        return (vertex, rules) -> expressions.containsKey(vertex)
+        return (vertex, rules) -> rules != null
                 ? new Profile.Treatment(
-                        guarded(past(vertex, Direction.UP, before, checks), vertex, guards, gates)
+                        guarded(
+                                        past(
+                                                vertex,
+                                                Direction.UP,
+                                                before,
+                                                checks,
+                                                _ -> OptionalLong.of(FlowGraph.PLAIN)),
+                                        vertex,
+                                        guards,
+                                        gates)
                                 .through(rules.storing()),
-                        past(vertex, Direction.DOWN, after, checks).through(rules.giving()),
-                        past(vertex, Direction.DOWN, common, checks).digest,
+                        waysOut(vertex, after, checks, rules),
+                        waysOut(vertex, common, checks, rules).digest,
                         debts.of(vertex))
                 : new Profile.Treatment(before[vertex], after[vertex], common[vertex].digest, debts.of(vertex));
     }
@@ -106,10 +118,19 @@ final class Treatments {
         return guards[region] == behind ? waysIn : waysIn.through(guards[region] - behind);
     }
 
-    private PortSet past(int vertex, Direction direction, PortSet[] routes, SideChecks checks) {
+    private PortSet waysOut(int cell, PortSet[] routes, SideChecks checks, CellRules rules) {
+        PortSet given = past(cell, Direction.DOWN, routes, checks, rules::giving);
+        long releasing = rules.releasing();
+        return releasing == FlowGraph.PLAIN ? given : PortSet.union(List.of(given, DRAIN.through(releasing)));
+    }
+
+    /** @param within by the number of an input or output, a label for the way between it and the cell, if there is one */
+    private PortSet past(
+            int vertex, Direction direction, PortSet[] routes, SideChecks checks, IntFunction<OptionalLong> within) {
         return PortSet.union(graph.edges(vertex, direction).stream()
-                .map(edge -> Ways.across(vertex, edge.to(), direction, routes, checks)
-                        .through(edge.role()))
+                .flatMap(edge -> within.apply(edge.role()).stream()
+                        .mapToObj(Ways.across(vertex, edge.to(), direction, routes, checks)
+                                .through(edge.role())::through))
                 .toList());
     }
 

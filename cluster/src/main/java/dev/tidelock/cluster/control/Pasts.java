@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * connector, and so would let two changes do what it refuses to one.
  */
 final class Pasts {
+    private static final String REPLACE = "put another value in its place, and try again";
+
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
     private final Lineage lineage;
@@ -43,6 +45,12 @@ final class Pasts {
     /** Like {@link Match#objection}, for the items of earlier connectors too. */
     @Nullable
     String objection(Match match) {
+        if (match.objection() != null && !match.sameWayIn() && !match.sameWayOut() && !match.sameTotal()) {
+            return match.objection()
+                    + wayOn(
+                            match.before(),
+                            "change the way to it first, put another value in its place, and then change the way from it");
+        }
         if (match.objection() != null || match.sameWayOut()) {
             return match.objection();
         }
@@ -54,20 +62,20 @@ final class Pasts {
         }
         if (came) {
             return "the way from it changes, while it may hold items from before a change of the way to it"
-                    + wayOn(match.before());
+                    + wayOn(match.before(), REPLACE);
         }
         return returns
                 ? "would serve a reader that may have had the same items before an earlier change"
-                        + wayOn(match.before())
+                        + wayOn(match.before(), REPLACE)
                 : null;
     }
 
     /** For what taking does not empty. */
-    private String wayOn(Holder holder) {
+    private String wayOn(Holder holder, String forRegister) {
         if (totals.contains(holder)) {
             return ": a running total cannot be emptied, so give the new way a take port with a new name";
         }
-        return holder.register() ? ": put another value in its place, and try again" : "";
+        return holder.register() ? ": " + forRegister : "";
     }
 
     /**

@@ -169,6 +169,24 @@ class InheritanceTest {
                 .isEmpty();
     }
 
+    /** The fork moves from before the buffer to behind it, or the join from behind it to before it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            fifo<9>(%s, q) syncdrain(%s, q)                     | w | u | u | u
+            fifo<9>(%s, q) syncdrain(%s, q)                     | w | u | w | x
+            syncdrain(%s, k) fifofull<0>(%s, r) fifofull<0>(r, k) | w | u | u | u
+            syncdrain(%s, k) fifofull<0>(%s, r) fifofull<0>(r, k) | w | u | w | x
+            """)
+    void norDoTheyLeaveAJoinThatStays(String branch, String fork, String join, String newFork, String newJoin) {
+        String row = "main(in, out) { sync(in, w) sync(w, x) fifo<9>(x, y) sync(y, u) sync(u, out) %s }";
+        Definition before = Bequest.define(row.formatted(branch.formatted(fork, join)));
+        Definition after = Bequest.define(row.formatted(branch.formatted(newFork, newJoin)));
+
+        assertRefused(new Bequest(before, atX("1"), after), "between a fork and its join");
+        assertThat(new Bequest(before, atX("1"), Bequest.define(row.formatted(""))).places())
+                .hasSize(1);
+    }
+
     @Test
     void butOneWithAnotherStreamOrWithThemselves() {
         String row = "main(in, %s out) { sync(in, x) fifo<9>(x, y) %s }";
@@ -265,6 +283,84 @@ class InheritanceTest {
             Definition back = Bequest.define(text.formatted("out, board", 1, "sync(y, out) sync(y, board)"));
             assertThat(left.then(full, back).inheritance.losses()).isNotEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "meter(w, x)",
+                "binop<\"a\">(w, credit, x) fifofull<0>(y, credit)",
+                "binop<\"[a, b]\">(w, credit, x) fifofull<0>(y, credit)"
+            })
+    void anItemThatPassesACountOrTakesACreditIsNoTotal(String middle) {
+        String row = "meter(a?, b!) { #RBA\n $n = 0;\n {a, b} b = a, $n' = $n + 1\n }" + " main(in, out%s) { %s(in, w) "
+                + middle + " fifo<9>(x, y) %s(y, out) %s }";
+        String mask = "transformer<\"value.id\">";
+        Definition before = Bequest.define(row.formatted("", "sync", mask, ""));
+        Definition after = Bequest.define(row.formatted(", audit", mask, mask, "sync(y, audit)"));
+
+        assertRefused(new Bequest(before, atX("1"), after), "both change");
+        Function<String, List<String>> taken =
+                name -> name.endsWith("$n") || name.endsWith("credit") ? List.of(name) : List.of();
+        assertThat(new Bequest(before, taken, after).places()).hasSize(1);
+    }
+
+    /** The first rules become the second, while the cell is full. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            $m | {a} $m' = a%s, $n' = $n + 1; {b} b = $m%s                            | ""   | *10  | *10  | ""
+            $k | {a} $m' = a; {~a} $k' = $m%s, $m' = null; {b} b = $k%s, $k' = null   | *10  | ""   | ""   | *10
+            $m | {a} $m = null, $m' = a; {a} $m' = $m + a%s; {b} b = $m%s             | *10  | ""   | ""   | *10
+            $m | {a, c} $m' = %s; {b, d} b = %s, d = %<s                              | a    | $m   | c    | -$m
+            $m | {a} %s, $m' = a; {b, c} %s, b = c, $m' = null                        | a = a | $m = 1 | a = 1 | $m != null
+            $m | {a, c} $m' = %s; {b, c} b = %s, $m' = null                           | a-c  | $m-c | c-a  | c-$m
+            """)
+    void nothingMovesAcrossAnyCellOfAChannel(
+            String cell, String rules, String in, String out, String in2, String out2) {
+        String text = "hold(a?, c?, b!, d!) { #RBA\n $n = 0;\n " + rules.replace(";", "\n")
+                + "\n }\n main(in, other, out, rest) { sync(in, x) hold(x, other, y, rest) sync(y, out) }";
+        Function<String, List<String>> full = name -> name.endsWith(cell) ? List.of("7") : List.of();
+        Definition before = Bequest.define(text.formatted(in, out));
+
+        assertRefused(new Bequest(before, full, Bequest.define(text.formatted(in2, out2))), "both change");
+        for (String oneSide : List.of(text.formatted(in2, out), text.formatted(in, out2))) {
+            assertThat(new Bequest(before, full, Bequest.define(oneSide)).places())
+                    .hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a - $last", "$last", "a"})
+    void aThresholdAgainstTheLastItemMayBeEdited(String report) {
+        String text = """
+                rise<enough:string>(a?, b!) { #RBA
+                  {a, b} enough(a, $last), b = %s, $last' = a
+                  {a, ~b} !enough(a, $last)
+                }
+                main(in, out) { sync(in, x) rise<"a > b + %d">(x, y) sync(y, out) }""";
+
+        assertThat(Bequest.of(text.formatted(report, 5), text.formatted(report, 3), "x->y:$last")
+                        .places())
+                .hasSize(1);
+    }
+
+    @Test
+    void aCountBesideAVariableDoesNotKeepItsPastAlive() {
+        String text = """
+                latest(a?, b!) { #RBA
+                  $n = 0;
+                  {a} $m' = a, $n' = $n + 1
+                  {b} b = $m
+                }
+                main(in, out) { transformer<"value * %d">(in, x) latest(x, y) transformer<"value * %d">(y, out) }""";
+        Function<String, Function<String, List<String>>> holding = item ->
+                name -> name.endsWith("$m") ? List.of(item) : name.endsWith("$n") ? List.of("n" + item) : List.of();
+        Bequest first = new Bequest(
+                Bequest.define(text.formatted(1, 1)), holding.apply("7"), Bequest.define(text.formatted(2, 1)));
+        Definition last = Bequest.define(text.formatted(2, 3));
+
+        assertRefused(first.then(holding.apply("7"), last), "put another value");
+        assertThat(first.then(holding.apply("8"), last).places()).hasSize(2);
     }
 
     @Test

@@ -1,0 +1,43 @@
+package dev.tidelock.compiler;
+
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Term;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the inputs and cells whose values a term or guard reads. */
+final class Terms {
+    private Terms() {}
+
+    /** An argument that its expression never names is only waited for, like a credit. */
+    static Set<Term> read(Term term) {
+        return switch (term) {
+            case Term.Input _, Term.Memory _ -> Set.of(term);
+            case Term.Empty _, Term.Constant _ -> Set.of();
+            case Term.Cel cel ->
+                union(IntStream.range(0, cel.arguments().size())
+                        .filter(index -> names(cel.expression(), cel.variables().get(index)))
+                        .mapToObj(index -> read(cel.arguments().get(index))));
+        };
+    }
+
+    static Set<Term> read(Guard guard) {
+        return switch (guard) {
+            case Guard.Equal equal -> union(Stream.of(read(equal.left()), read(equal.right())));
+            case Guard.Not not -> union(not.guards().stream().map(Terms::read));
+        };
+    }
+
+    static Set<Term> union(Stream<Set<Term>> sets) {
+        return sets.flatMap(Set::stream).collect(Collectors.toSet());
+    }
+
+    private static boolean names(String expression, String variable) {
+        return Pattern.compile("(?<!\\w)" + Pattern.quote(variable) + "(?!\\w)")
+                .matcher(expression)
+                .find();
+    }
+}
