@@ -28,8 +28,8 @@ public interface Admin {
     }
 
     /**
-     * Has a running part save the requests at these ports, for a successor in which their absence would be a reason. It goes
-     * on doing so until it runs again after a freeze, or the term ends.
+     * Has a running part save the requests at these ports, for a successor in which their absence would be a reason. If the
+     * part is told to run again, they are saved no longer.
      *
      * @return false if the turn had no room for all that wait, and it must be called again
      */

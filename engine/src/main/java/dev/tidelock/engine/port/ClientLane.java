@@ -31,6 +31,7 @@ public final class ClientLane extends Lane {
     final KeptOutcomes kept;
     public final Chore sweep;
 
+    private final boolean inheritsRequests;
     private @Nullable DurableWaiting durable;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
@@ -55,7 +56,8 @@ public final class ClientLane extends Lane {
         this.part = port.region.part;
         this.ledger = ledger;
         // A redeploy may have left saved requests at a port that no longer needs them saved.
-        boolean saves = port.savesRequests() || !ledger.savedRequests().isEmpty();
+        this.inheritsRequests = !ledger.savedRequests().isEmpty();
+        boolean saves = port.savesRequests() || inheritsRequests;
         this.waiting = new Waiting(part, ledger.nextSeq(), saves);
         this.timeouts = new Timeouts(this, part.context);
         this.kept = new KeptOutcomes(this);
@@ -93,6 +95,12 @@ public final class ClientLane extends Lane {
             waiting.countAsSaved();
         }
         return durable.saveAll();
+    }
+
+    void unsave() {
+        if (durable != null && !inheritsRequests) {
+            durable.unsave();
+        }
     }
 
     void join(PortSession session) {

@@ -7,6 +7,7 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,12 @@ final class DurableWaiting {
         saveChanges();
         savePlace();
         return true;
+    }
+
+    /** Takes all requests out of the log. Those in memory wait on. */
+    void unsave() {
+        firstChanged = pastChanged;
+        List.copyOf(ledger.savedRequests()).forEach(run -> write(run.firstSeq(), run.lastSeq(), null));
     }
 
     void saveChanges() {

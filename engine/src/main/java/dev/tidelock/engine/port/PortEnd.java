@@ -73,8 +73,12 @@ public final class PortEnd extends OwnEnd {
         return lanes().stream().allMatch(ClientLane::saveAll);
     }
 
+    /** No successor is coming after all, so what was saved for one would only outlive its client. */
     public void saveOnlyForItself() {
-        savesForSuccessor = false;
+        if (savesForSuccessor) {
+            savesForSuccessor = false;
+            lanes().forEach(ClientLane::unsave);
+        }
     }
 
     /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */

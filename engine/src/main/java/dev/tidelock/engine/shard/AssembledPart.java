@@ -97,6 +97,9 @@ final class AssembledPart {
     }
 
     void enter(Stage stage) {
+        if (stage == Stage.RUNNING && live.isAlive()) {
+            ports.values().forEach(PortEnd::saveOnlyForItself);
+        }
         if (store.stage() == stage || !live.isAlive()) {
             return;
         }
@@ -106,7 +109,6 @@ final class AssembledPart {
         forEachClient(ClientLane::saveChanges);
         live.write(new Effect.Enter(stage));
         if (stage == Stage.RUNNING) {
-            ports.values().forEach(PortEnd::saveOnlyForItself);
             forEachClient(ClientLane::start);
         } else {
             regions.values().forEach(region -> region.commit.stop());

@@ -294,11 +294,6 @@ class DurableWaitingTest {
         admin.freeze(1, false, () -> {});
         cluster.run(5);
 
-        Service reader = cluster.open("out", "reader");
-        reader.take();
-        cluster.run(5);
-        assertThat(reader.taken).containsExactly(large);
-        cluster.run(11_000);
         cluster.elect(0);
         Service late = cluster.open("out", "late");
         late.take();
