@@ -71,7 +71,10 @@ public interface Admin {
     /** Drops the buffered items and kept values of a frozen part, and keeps only its clients' marks. */
     void discard(long deployment, Runnable saved);
 
-    /** Lets go of a drained part that will not run again, apart from its clients' outcomes and marks. No request waits on. */
+    /**
+     * Lets go of a drained part that will not run again, apart from its clients' outcomes and marks. No request waits on, and
+     * the values that it keeps no longer count towards the shard's limit.
+     */
     void retire(long deployment, Runnable saved);
 
     /**

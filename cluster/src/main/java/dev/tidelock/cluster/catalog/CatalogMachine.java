@@ -40,6 +40,11 @@ public final class CatalogMachine implements StateMachine {
         return catalog;
     }
 
+    public boolean hasDefinition(long layout) {
+        return definitions.containsKey(layout);
+    }
+
+    /** Reads it anew each time, which for a large connector takes seconds and much memory. */
     public @Nullable Definition definition(long layout) {
         ByteString packed = definitions.get(layout);
         return packed == null ? null : Codec.unpack(packed, Definition.class);

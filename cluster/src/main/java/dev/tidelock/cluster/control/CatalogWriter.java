@@ -47,6 +47,10 @@ final class CatalogWriter {
         return machine.definition(layout);
     }
 
+    boolean hasDefinition(long layout) {
+        return machine.hasDefinition(layout);
+    }
+
     /** That of the layout which {@code next} replaces. If it is lost, one with the same digest stands in. */
     @Nullable
     Definition definitionBefore(Layout before, Layout next, Definition after) {

@@ -124,7 +124,7 @@ final class Deployer {
                         name,
                         stocks,
                         running.layout(),
-                        writer.definition(running.layout().id()));
+                        () -> writer.definition(running.layout().id()));
             }
             writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
             long dropped = rollouts.finish(name);
@@ -134,7 +134,7 @@ final class Deployer {
     }
 
     private boolean isLost(Layout layout) {
-        return writer.definition(layout.id()) == null;
+        return !writer.hasDefinition(layout.id());
     }
 
     /** Deploys a running connector again, to gather it on a server and keep it there. The caller holds its lock. */

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ final class Inheritance {
                     approval);
         }
         List<Found> left = List.copyOf(unassigned.values());
-        undelivered(Found.stocks(left), layout, null)
+        undelivered(Found.stocks(left), layout, () -> null)
                 .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost"));
         bequeathPorts(
                 left.stream().filter(found -> found.stock().kind().port()).toList(),
@@ -149,7 +150,7 @@ final class Inheritance {
     }
 
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
-    static List<Stock> undelivered(List<Stock> stocks, Layout layout, @Nullable Definition definition) {
+    static List<Stock> undelivered(List<Stock> stocks, Layout layout, Supplier<@Nullable Definition> definition) {
         List<Stock> held = stocks.stream()
                 .filter(stock -> !stock.kind().port() && stock.items() > 0)
                 .toList();
@@ -158,7 +159,7 @@ final class Inheritance {
         if (held.stream().map(Stock::name).noneMatch(unreached::contains)) {
             return held;
         }
-        Set<String> tokens = tokenBuffers(layout, Set.copyOf(stranded(layout, definition)));
+        Set<String> tokens = tokenBuffers(layout, Set.copyOf(stranded(layout, definition.get())));
         return held.stream().filter(stock -> !tokens.contains(stock.name())).toList();
     }
 

@@ -115,7 +115,7 @@ final class Rollout {
         Layout layout = deployment.layout();
         Layout other = deployment.other();
         Layout coming = deployment.coming();
-        if (coming != null && writer.definition(coming.id()) == null) {
+        if (coming != null && !writer.hasDefinition(coming.id())) {
             return salvage(
                     deployment,
                     coming,
@@ -242,10 +242,10 @@ final class Rollout {
             return new Deployment(name, Stage.REPLACING, next.withLineage(inheritance.lineage()), layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
-            requireDelivered(name, stocks, layout, writer.definition(layout.id()));
+            requireDelivered(name, stocks, layout, () -> writer.definition(layout.id()));
         }
         List<Stock> held = frozen.drained() ? Found.stocks(stocks) : remains(layout);
-        long dropped = Inheritance.undelivered(held, layout, writer.definition(layout.id())).stream()
+        long dropped = Inheritance.undelivered(held, layout, () -> writer.definition(layout.id())).stream()
                 .mapToLong(Stock::items)
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
@@ -426,7 +426,8 @@ final class Rollout {
         return new Orders.Target(shard, name, layout.id(), stamp);
     }
 
-    static void requireDelivered(String name, List<Found> stocks, Layout layout, @Nullable Definition definition) {
+    static void requireDelivered(
+            String name, List<Found> stocks, Layout layout, Supplier<@Nullable Definition> definition) {
         List<String> full = Inheritance.undelivered(Found.stocks(stocks), layout, definition).stream()
                 .map(Inheritance::holds)
                 .toList();

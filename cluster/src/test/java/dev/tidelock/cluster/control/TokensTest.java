@@ -119,7 +119,7 @@ class TokensTest {
         var item = new Stock(End.Kind.POP, "old->out", 1, 1, 0);
         var token = new Stock(End.Kind.POP, "s->p", 1, 1, 0);
 
-        assertThat(Inheritance.undelivered(List.of(item, token), unknown, closed))
+        assertThat(Inheritance.undelivered(List.of(item, token), unknown, () -> closed))
                 .containsExactly(item);
     }
 

@@ -42,7 +42,7 @@ public final class Stocks {
         }
         part.orphans()
                 .forEach(kept -> stocks.add(new Stock(
-                        kept.kind(), kept.name(), kept.items(), kept.state().size(), 0)));
+                        kept.kind(), kept.name(), kept.items(), kept.packed().size(), 0)));
         return stocks;
     }
 

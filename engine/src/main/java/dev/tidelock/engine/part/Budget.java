@@ -81,6 +81,7 @@ public final class Budget {
     private long tombstones;
     private long allowedStepBytes;
     private long parkedBytes;
+    private long endedBytes;
     private long limitBytes = Long.MAX_VALUE;
     private long requestLimitBytes = Long.MAX_VALUE;
     private long notchBytes = Long.MAX_VALUE;
@@ -102,10 +103,18 @@ public final class Budget {
         if (newLimitBytes == limitBytes) {
             return;
         }
-        limitBytes = newLimitBytes;
+        changeEnded(() -> limitBytes = newLimitBytes);
         notchBytes = Math.max(Limits.MODEST_BYTES, limitBytes / NOTCHES_IN_LIMIT);
         rounds.limit(limitBytes);
         reviewAll.run();
+    }
+
+    /**
+     * Counts what parts that have ended cannot keep on disk. No client can free that, so it has half the limit to itself, and
+     * only the rest is taken from the parts that run.
+     */
+    public void countEnded(long moreBytes) {
+        changeEnded(() -> endedBytes += moreBytes);
     }
 
     public void limitRequests(long newLimitBytes) {
@@ -152,13 +161,35 @@ public final class Budget {
 
     /** The account is null if the deployment has no part here. */
     public Space space(@Nullable Account account) {
-        long used = account == null ? 0 : account.ownBytes;
-        long most = LongMath.saturatedMultiply(LIMITS_INHERITED, LongMath.saturatedAdd(limitBytes, notchBytes));
-        return new Space(used, Math.max(used, most - (bytes - used)));
+        return space(account == null ? 0 : account.ownBytes);
     }
 
+    /** For a deployment whose contents take so many bytes here. */
+    public Space space(long used) {
+        long most = LongMath.saturatedMultiply(LIMITS_INHERITED, LongMath.saturatedAdd(limitBytes, notchBytes));
+        return new Space(used, Math.max(used, most - Math.max(0, bytes - used)));
+    }
+
+    private void changeEnded(Runnable change) {
+        long before = endedExcessBytes();
+        change.run();
+        if (endedExcessBytes() != before) {
+            bytes += endedExcessBytes() - before;
+            reviewAll.schedule();
+        }
+    }
+
+    private long endedExcessBytes() {
+        return Math.max(0, endedBytes - limitBytes / 2);
+    }
+
+    /** Ended parts close an allowance only once they alone pass the limit, and never that of items. */
     private long notches(Kind kind) {
-        return bytes <= limitBytes ? 0 : Math.min(bytes - limitBytes, modestBytes[kind.index]) / notchBytes;
+        if (bytes <= limitBytes) {
+            return 0;
+        }
+        long ended = kind == Kind.ITEMS ? 0 : Math.max(0, endedExcessBytes() - limitBytes);
+        return Math.min(bytes - limitBytes, modestBytes[kind.index] + ended) / notchBytes;
     }
 
     private void noteFreed() {

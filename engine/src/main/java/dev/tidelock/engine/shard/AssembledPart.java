@@ -17,6 +17,7 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
@@ -39,6 +40,9 @@ final class AssembledPart {
     /** See {@link Quarters}. */
     final boolean asleep;
 
+    /** What it takes of the heap at least, if it had ended when it was built. It has no regions then. */
+    final long endedBytes;
+
     private final Quarters quarters;
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
     private final List<OwnEnd> ends = new ArrayList<>();
@@ -49,15 +53,17 @@ final class AssembledPart {
         this.live = live;
         this.store = live.store;
         this.quarters = quarters;
-        this.asleep = !quarters.admit(store.part());
-        if (!asleep) {
+        boolean ended = store.stage() == Stage.DISCARDED;
+        this.endedBytes = ended ? Spill.leastHeapBytes(store) : 0;
+        this.asleep = !ended && !quarters.admit(store.part());
+        if (!asleep && !ended) {
             addRegions();
         }
         buffers = new Buffers(live, ends);
         if (!live.isAlive()) {
             giveUpMemory();
         }
-        if (asleep) {
+        if (asleep || ended) {
             return;
         }
         store.prepared()

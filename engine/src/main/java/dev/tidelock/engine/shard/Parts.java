@@ -202,7 +202,9 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public Space space(long deployment) {
         AssembledPart part = parts.get(deployment);
-        return budget.space(part == null ? null : part.live.account);
+        return part == null || part.live.isAlive()
+                ? budget.space(part == null ? null : part.live.account)
+                : budget.space(weight(part) - part.store.sharing().savedBytes());
     }
 
     @Override
@@ -250,10 +252,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void retire(long deployment, Runnable saved) {
         change(deployment, saved, part -> {
             Part definition = part.store.part();
-            long bytes =
-                    Stocks.count(part.store).stream().mapToLong(Stock::bytes).sum();
+            long bytes = weight(part);
             Stocks.withdraw(part.store, part.live::write);
             if (definition.fragments().isEmpty() || bytes > LIGHT_BYTES) {
+                part.enter(Stage.DISCARDED);
+                letGo(part);
+                add(part.store);
                 return;
             }
             List<Effect.Orphan> outcomes = Stocks.orphans(part.store);
@@ -365,6 +369,10 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         context.afterCommit(saved);
     }
 
+    private static long weight(AssembledPart part) {
+        return Stocks.count(part.store).stream().mapToLong(Stock::bytes).sum();
+    }
+
     private void remove(AssembledPart part) {
         part.enter(Stage.DISCARDED);
         part.live.write(new Effect.Remove());
@@ -373,6 +381,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     private void letGo(AssembledPart part) {
         part.live.close();
+        budget.countEnded(-part.endedBytes);
         parts.remove(part.live.deployment());
         byConnector.computeIfPresent(part.store.part().connector(), (_, deployments) -> {
             deployments.remove(part);
@@ -382,6 +391,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     private AssembledPart add(PartStore store) {
         AssembledPart part = new AssembledPart(new LivePart(context, budget, store), quarters);
+        budget.countEnded(part.endedBytes);
         parts.put(part.live.deployment(), part);
         byConnector
                 .computeIfAbsent(store.part().connector(), name -> new ArrayList<>())

@@ -33,7 +33,16 @@ public sealed interface Effect {
     record Locate(int origin, int moves, int shard, int other) implements Effect {}
 
     /** Keeps the stock of a port that this deployment no longer has. */
-    record Orphan(End.Kind kind, String name, long items, ByteString state) implements Effect {}
+    record Orphan(End.Kind kind, String name, long items, Value packed) implements Effect {
+        public Orphan(End.Kind kind, String name, long items, ByteString state) {
+            this(kind, name, items, new Value(state, true));
+        }
+
+        /** It may have to be read from the {@link dev.tidelock.engine.Overflow}. */
+        public ByteString state() {
+            return packed.bytes();
+        }
+    }
 
     /** Step numbers below {@code limit} may have been given out. */
     record ReserveSteps(long limit) implements Effect {}

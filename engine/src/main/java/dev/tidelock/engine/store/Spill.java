@@ -11,6 +11,18 @@ public final class Spill {
     /** A smaller value would take as much heap afterwards. */
     private static final int SMALLEST_BYTES = 32;
 
+    /** What a stowed value keeps in the heap in place of its bytes. */
+    private static final int STOWED_BYTES = 48;
+
+    /** A ledger with its first page, and without its name. */
+    private static final int LEDGER_BYTES = 512;
+
+    /** An end's store, and its share of the part's definition. */
+    private static final int END_BYTES = 512;
+
+    /** No budget counts the values of parts that have ended, so they get only this part of the limit. */
+    private static final int ENDED_SHARE = 8;
+
     private final Overflow overflow;
     private long roomBytes;
     private long countedBytes;
@@ -18,6 +30,21 @@ public final class Spill {
 
     public Spill(Overflow overflow) {
         this.overflow = overflow;
+    }
+
+    /** What a part without regions would take of the heap if all its clients' values were stowed. */
+    public static long leastHeapBytes(PartStore part) {
+        Set<Value> seen = Sets.newIdentityHashSet();
+        long[] bytes = {(long) END_BYTES * part.ends().size()};
+        for (EndStore end : part.ends()) {
+            for (Ledger ledger : end.ledgers()) {
+                bytes[0] += LEDGER_BYTES + ledger.client().length() + ledger.heapBytes();
+                ledger.forEachValue(value -> bytes[0] -= !value.isShared() || seen.add(value)
+                        ? Math.max(0, value.size() - STOWED_BYTES)
+                        : value.heapBytes());
+            }
+        }
+        return bytes[0];
     }
 
     /** The store has applied a record of this size. */
@@ -28,12 +55,14 @@ public final class Spill {
         }
         long limitBytes = overflow.limitBytes();
         long leastRoomBytes = limitBytes / 4;
+        failed = false;
         countedBytes = 0;
-        forEachInHeap(store, value -> countedBytes += value.size());
+        forEachInHeap(store, true, value -> keepOrStow(value, limitBytes / ENDED_SHARE));
+        long endedBytes = countedBytes;
+        forEachInHeap(store, false, value -> countedBytes += value.size());
         if (countedBytes > limitBytes) {
-            countedBytes = 0;
-            failed = false;
-            forEachInHeap(store, value -> keepOrStow(value, limitBytes - leastRoomBytes));
+            countedBytes = endedBytes;
+            forEachInHeap(store, false, value -> keepOrStow(value, limitBytes - leastRoomBytes));
         }
         roomBytes = Math.max(leastRoomBytes, limitBytes - countedBytes);
     }
@@ -50,14 +79,18 @@ public final class Spill {
         countedBytes += value.size();
     }
 
-    private static void forEachInHeap(Store store, Consumer<Value> work) {
+    private static void forEachInHeap(Store store, boolean ended, Consumer<Value> work) {
         Set<Value> seen = Sets.newIdentityHashSet();
+        Consumer<Value> once = value -> {
+            if (value.size() >= SMALLEST_BYTES && !value.isStowed() && (!value.isShared() || seen.add(value))) {
+                work.accept(value);
+            }
+        };
         for (PartStore part : store.parts()) {
-            EndStore.forEachValue(part.ends(), value -> {
-                if (value.size() >= SMALLEST_BYTES && !value.isStowed() && (!value.isShared() || seen.add(value))) {
-                    work.accept(value);
-                }
-            });
+            if ((part.stage() == Stage.DISCARDED) == ended) {
+                EndStore.forEachValue(part.ends(), once);
+                part.orphans().forEach(orphan -> once.accept(orphan.packed()));
+            }
         }
     }
 }

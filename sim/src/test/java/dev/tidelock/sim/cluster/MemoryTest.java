@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.Step;
@@ -13,6 +14,7 @@ import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -120,6 +122,59 @@ class MemoryTest {
         List<Service> readers = each(60, index -> cluster.open("out[" + index + "]"));
         cluster.run(2000, () -> readers.forEach(reader -> reader.keepOpen(1)));
         assertThat(readers).allMatch(reader -> reader.completions() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetiredPartKeepsItsTakesAndLeavesItsRoomToOthers(boolean failover) {
+        Lockstep cluster = limited("(a[1..20], b[1..20]) { for i = 1..20 sync(a[i], b[i]) }", "");
+        List<Service> readers = each(20, index -> cluster.open("b[" + index + "]"));
+        readers.forEach(Service::take);
+        each(20, index -> fill(cluster, "a[" + index + "]", 1));
+        assertThat(completions(readers)).isGreaterThan(10);
+        Admin admin = cluster.host(0).engine.admin();
+        long deployment = admin.report().getFirst().deployment();
+
+        admin.freeze(deployment, true, () -> {});
+        cluster.run(50);
+        admin.retire(deployment, () -> {});
+        cluster.run(50);
+        if (failover) {
+            cluster.elect(0);
+            admin = cluster.host(0).engine.admin();
+            admin.limitStoredBytes(LIMIT);
+        }
+
+        assertThat(admin.space(deployment + 1).roomBytes()).isGreaterThan(3L * LIMIT);
+        assertThat(admin.space(deployment).usedBytes()).isGreaterThan(LIMIT);
+        Service repeater = cluster.openClosed("b[1]", Operation.TAKE);
+        repeater.take();
+        cluster.run(20);
+        assertThat(repeater.taken).containsExactly(bytes(MEBIBYTE));
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void theSmallOutcomesOfARetiredPartTakeNoRoomFromOthers() {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
+        Service in = cluster.open("in");
+        Service out = cluster.open("out");
+        for (int item = 0; item < 5000; item++) {
+            in.put(Service.item(item));
+            out.take();
+        }
+        cluster.runUntil(1000, () -> out.completions() == 5000);
+        Admin admin = cluster.host(0).engine.admin();
+        long deployment = admin.report().getFirst().deployment();
+        admin.freeze(deployment, true, () -> {});
+        admin.retire(deployment, () -> {});
+        cluster.run(50);
+
+        admin.limitStoredBytes(100_000);
+        long roomBytes = admin.space(deployment + 1).roomBytes();
+
+        assertThatThrownBy(() -> assertThat(roomBytes).isGreaterThan(3L * MEBIBYTE))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

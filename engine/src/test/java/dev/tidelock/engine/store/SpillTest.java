@@ -1,0 +1,54 @@
+package dev.tidelock.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Overflow;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SpillTest {
+    private static final int BYTES = 10_000;
+
+    private final Store store = new Store(0);
+    private final Spill spill = new Spill(new Overflow() {
+        @Override
+        public long limitBytes() {
+            return 8 * BYTES;
+        }
+
+        @Override
+        public Supplier<ByteString> stow(ByteString bytes) {
+            return () -> bytes;
+        }
+    });
+
+    @Test
+    void whatEndedPartsKeepGoesToDiskBeforeAnythingOfThoseThatRun() {
+        List<Effect.Orphan> ended = keep(0, 20, Stage.DISCARDED);
+        List<Effect.Orphan> running = keep(20, 26, Stage.RUNNING);
+
+        spill.review(store, 26 * BYTES);
+
+        assertThat(ended).filteredOn(kept -> !kept.packed().isStowed()).hasSize(1);
+        assertThat(running).noneMatch(kept -> kept.packed().isStowed());
+        assertThat(ended).allMatch(kept -> kept.state().size() == BYTES);
+    }
+
+    private List<Effect.Orphan> keep(long from, long to, Stage stage) {
+        return LongStream.range(from, to)
+                .mapToObj(deployment -> {
+                    var kept = new Effect.Orphan(End.Kind.TAKE, "out", 1, ByteString.copyFrom(new byte[BYTES]));
+                    store.apply(new Effect.Install(
+                            new Part("c", deployment, 0, List.of(), List.of(), List.of()), ByteString.EMPTY));
+                    store.apply(kept);
+                    store.apply(new Effect.Enter(stage));
+                    return kept;
+                })
+                .toList();
+    }
+}
