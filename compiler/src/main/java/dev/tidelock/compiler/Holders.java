@@ -67,6 +67,7 @@ final class Holders {
     private final Totals totals;
     private final Map<String, Integer> readers = new HashMap<>();
     private final Circuits circuits;
+    private final Joins joins;
 
     Holders(Connector connector, Plan plan, Set<String> commonPorts) {
         wiring = new Wiring(connector);
@@ -80,7 +81,10 @@ final class Holders {
                 .forEach(channel -> addChannel(channel, cellNames));
         circuitLimit = graph.size();
         totals = findTotals();
-        circuits = profile();
+        Ways ways = new Ways(graph);
+        found.forEach(each -> treatments.addHolder(each.vertex()));
+        joins = treatments.joins(ways);
+        circuits = profile(ways);
     }
 
     /** The holders into which the contents of these can get, and these. */
@@ -95,6 +99,14 @@ final class Holders {
         return profiles.stream()
                 .filter(profile -> reached.test(profile.holder()))
                 .toList();
+    }
+
+    /** The holders whose items wait at a join for those of the chosen ones. A register's value is nobody's partner. */
+    List<Profile> partnersOf(Predicate<Profile> chosen) {
+        Predicate<Profile> counted = profile -> !profile.holder().register();
+        BitSet vertices = new BitSet();
+        profiles.stream().filter(counted.and(chosen)).forEach(profile -> vertices.set(profile.vertex()));
+        return within(joins.partnersOf(vertices)).stream().filter(counted).toList();
     }
 
     /** These holders, and all that are upstream or downstream of them. */
@@ -265,8 +277,7 @@ final class Holders {
         return new Totals(values, puts, readers.values(), feeding::get);
     }
 
-    private Circuits profile() {
-        Ways ways = new Ways(graph);
+    private Circuits profile(Ways ways) {
         PortSet[] puts = ways.ports(Direction.UP, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
         PortSet[] takes = ways.ports(Direction.DOWN, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
         PortSet[] gates = ways.ports(Direction.DOWN, vertex -> drained(vertex, puts, takes));
@@ -279,8 +290,7 @@ final class Holders {
         Circuits tokens = new Circuits(graph, vertex -> puts[vertex].isEmpty(), prefilled, in, out);
         Surroundings surroundings = new Surroundings(
                 graph, List.copyOf(ports.keySet()), vertex -> graph.label(vertex) + tokens.position(vertex));
-        found.forEach(each -> treatments.addHolder(each.vertex()));
-        Treatments.Routes routes = treatments.trace(ways, gates);
+        Treatments.Routes routes = treatments.trace(ways, gates, joins);
         for (Found each : found) {
             int vertex = each.vertex();
             Holder holder = each.holder();

@@ -4,6 +4,7 @@ import dev.tidelock.compiler.FlowGraph.Direction;
 import dev.tidelock.compiler.FlowGraph.Edge;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -30,13 +31,18 @@ final class Joins {
 
     private final FlowGraph graph;
     private final BitSet holders;
+    private final BitSet joins;
     private final int[] partners;
     private final int[] credits;
     private final int[] avoided;
 
+    /** For each join, the holders of each of its branches. */
+    private final List<List<int[]>> meetings = new ArrayList<>();
+
     Joins(FlowGraph graph, Ways ways, BitSet holders, BitSet joins) {
         this.graph = graph;
         this.holders = holders;
+        this.joins = joins;
         partners = new int[graph.size()];
         credits = new int[graph.size()];
         avoided = new int[graph.size()];
@@ -44,8 +50,7 @@ final class Joins {
                 Direction.UP,
                 vertex -> holders.get(vertex) ? PortSet.of(Integer.toString(vertex), true) : PortSet.NONE);
         joins.stream().forEach(join -> {
-            List<Integer> inputs =
-                    graph.edges(join, Direction.UP).stream().map(Edge::to).toList();
+            List<Integer> inputs = inputs(join);
             // Most joins are guards, whose inputs come through the same holders.
             if (inputs.stream()
                             .mapToLong(input -> above[input].digest)
@@ -70,6 +75,40 @@ final class Joins {
         return new Debts(partners[holder], credits[holder], avoided[holder]);
     }
 
+    /** The holders that lie in another branch of some join than one of the chosen. */
+    BitSet partnersOf(BitSet chosen) {
+        BitSet found = inOtherStreams(chosen.stream().boxed().toList());
+        for (List<int[]> branches : meetings) {
+            List<int[]> touched = branches.stream()
+                    .filter(branch -> Arrays.stream(branch).anyMatch(chosen::get))
+                    .limit(2)
+                    .toList();
+            branches.stream()
+                    .filter(branch -> touched.size() > (touched.contains(branch) ? 1 : 0))
+                    .flatMapToInt(Arrays::stream)
+                    .forEach(found::set);
+        }
+        return found;
+    }
+
+    /** What feeds a join at an input that the chosen cannot reach, while they reach another. */
+    private BitSet inOtherStreams(List<Integer> chosen) {
+        BitSet reached = graph.reach(chosen, Direction.DOWN);
+        List<Integer> others = joins.stream()
+                .filter(reached::get)
+                .boxed()
+                .flatMap(join -> inputs(join).stream())
+                .filter(input -> !reached.get(input))
+                .toList();
+        BitSet found = graph.reach(others, Direction.UP);
+        found.andNot(graph.reach(chosen, Direction.UP));
+        return found;
+    }
+
+    private List<Integer> inputs(int join) {
+        return graph.edges(join, Direction.UP).stream().map(Edge::to).toList();
+    }
+
     private void weigh(List<Integer> inputs) {
         BitSet once = new BitSet();
         BitSet shared = new BitSet();
@@ -87,6 +126,7 @@ final class Joins {
             branch.andNot(shared);
             branch.and(holders);
         }
+        meetings.add(branches.stream().map(branch -> branch.stream().toArray()).toList());
         branches.forEach(forked::andNot);
         forked.stream().forEach(vertex -> avoided[vertex]++);
         int direct = (int) branches.stream().filter(BitSet::isEmpty).count();

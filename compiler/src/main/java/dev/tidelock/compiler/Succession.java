@@ -54,7 +54,7 @@ public final class Succession {
      * @param remark whom the heir serves, or why there is none, as the end of a sentence about {@code before}
      * @param circuit the same for all holders among which the connector's own tokens go round
      * @param objection why items that went to the heir would end as in neither connector, as the end of a sentence
-     * @param sameWayIn whether an item that was put to the old connector could have come to the heir as it is
+     * @param sameWayIn whether an item that was put to the old connector could have come to the heir as it is, and its partners to theirs
      * @param sameWayOut whether the heir's items pass the same expressions to the same readers
      * @param sameTotal whether it is a running total, and only ports that come or go change the way out
      * @param sameStart whether the heir starts with the same contents
@@ -81,6 +81,9 @@ public final class Succession {
     private final List<Match> matches = new ArrayList<>();
     private final BitSet reseeded = new BitSet();
 
+    /** The old holders whose items have partners that could not have come to their heirs as they are. */
+    private final Set<Holder> withOldPartners;
+
     public Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan) {
         Set<String> commonPorts = Set.copyOf(Sets.intersection(portNames(before), portNames(after)));
         old = new Holders(before, oldPlan, commonPorts);
@@ -94,6 +97,10 @@ public final class Succession {
             }
         }
         findReseeded();
+        withOldPartners = holders(old.partnersOf(profile -> {
+            Profile heir = pairing.partner(profile);
+            return heir != null && !profile.treatment().sameWayIn(heir.treatment());
+        }));
         Map<Long, String> ports = commonPorts.stream().collect(Collectors.toMap(Hashes::of, name -> name, (a, _) -> a));
         for (Profile profile : old.profiles) {
             Profile heir = pairing.partner(profile);
@@ -103,7 +110,9 @@ public final class Succession {
                     heir == null ? pairing.whyAlone(profile) : heir.takes().describe(ports),
                     profile.circuit() == NO_CIRCUIT ? NO_CIRCUIT : circuits.find(profile.circuit()),
                     heir == null ? null : objection(profile, heir),
-                    heir != null && profile.treatment().sameWayIn(heir.treatment()),
+                    heir != null
+                            && profile.treatment().sameWayIn(heir.treatment())
+                            && !withOldPartners.contains(profile.holder()),
                     heir != null && profile.treatment().sameWayOut(heir.treatment()),
                     heir != null && profile.sameTotalIn(heir),
                     heir != null && profile.tokens() == heir.tokens()));
@@ -200,6 +209,11 @@ public final class Succession {
         if (!profile.holder().register()
                 && profile.treatment().debts().areLeftBy(heir.treatment().debts())) {
             return "would no longer lie between a fork and its join, though its items have left partners or taken credits";
+        }
+        if (withOldPartners.contains(profile.holder())
+                && !profile.treatment().sameWayOut(heir.treatment())
+                && !profile.sameTotalIn(heir)) {
+            return "the way from it changes, and so does the way to the partners that its items wait for";
         }
         if (old.bypasses(profile, heir)) {
             return "would gain a reader that may have had the same items already";

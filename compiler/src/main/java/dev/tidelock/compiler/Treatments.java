@@ -52,8 +52,12 @@ final class Treatments {
         holders.set(vertex);
     }
 
+    Joins joins(Ways ways) {
+        return new Joins(graph, ways, holders, joins);
+    }
+
     /** An expression on the way to a drain can decide whether an item enters any buffer that its region writes. */
-    Routes trace(Ways ways, PortSet[] gates) {
+    Routes trace(Ways ways, PortSet[] gates, Joins debts) {
         long[] guards = new long[wiring.regionCount];
         expressions.forEach((vertex, region) -> guards[region] += gates[vertex].isEmpty() ? 0 : graph.label(vertex));
         IntToLongFunction own = vertex -> expressions.containsKey(vertex) ? graph.label(vertex) : FlowGraph.PLAIN;
@@ -64,7 +68,6 @@ final class Treatments {
                         wiring.region(
                                 graph.edges(buffer, Direction.UP).getFirst().to())]);
         SideChecks checks = sideChecks(ways);
-        Joins debts = new Joins(graph, ways, holders, joins);
         PortSet[] before = ways.routes(
                 Direction.UP,
                 vertex -> namedPorts.getOrDefault(vertex, PortSet.NONE),

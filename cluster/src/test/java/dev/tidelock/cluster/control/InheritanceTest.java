@@ -187,6 +187,26 @@ class InheritanceTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"main(in, out) { sync(in, other)", "main(in, other, out) {"})
+    void theBranchesOfAJoinAreNotEditedOnOppositeSides(String head) {
+        String row = head + " %s(in, x) fifo<9>(x, y) %s(y, a) %s(other, p) fifo<9>(p, q) %s(q, b)"
+                + " binop<\"[a, b]\">(a, b, out) }";
+        String filter = "filter<\"value != 2\">";
+        Function<String, List<String>> both = name -> name.matches("x->y|p->q") ? List.of(name) : List.of();
+        Definition before = Bequest.define(row.formatted("sync", "sync", "sync", "sync"));
+        Definition opposite = Bequest.define(row.formatted(filter, "sync", "sync", filter));
+
+        assertRefused(new Bequest(before, both, opposite), "partners");
+        Bequest first = new Bequest(before, both, Bequest.define(row.formatted(filter, "sync", "sync", "sync")));
+        assertRefused(first.then(both, opposite), "from before a change");
+        for (String alike :
+                List.of(row.formatted(filter, "sync", filter, "sync"), row.formatted("sync", filter, "sync", filter))) {
+            assertThat(new Bequest(before, both, Bequest.define(alike)).places())
+                    .hasSize(2);
+        }
+    }
+
     @Test
     void butOneWithAnotherStreamOrWithThemselves() {
         String row = "main(in, %s out) { sync(in, x) fifo<9>(x, y) %s }";
