@@ -2,8 +2,8 @@
 """After `undeploy --force`, a connector's kept takes hold back no other connector of its shard.
 
 48 readers each take 900 KB and never say `done`, which uses up their shard's memory. Their connectors are undeployed,
-and a neighbour's item must then be taken. The takes' repeats must still get their items. With `--control` the items have
-9 KB. `--rounds` does it all again under new names, and `--restart` restarts the servers before the repeats.
+and a neighbour's item must then be taken. The takes' repeats must still get their items. With `--control` the
+items have 9 KB. `--rounds` does it all again under new names, and `--restart` then restarts the servers.
 """
 
 from itertools import product
