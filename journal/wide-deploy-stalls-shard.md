@@ -14,5 +14,25 @@
 
 **Attempt.** A young generation of 128 MB cut the pauses to 0.6 s, and the longest wait to 3.0 s. That is still over the bound, so it was not kept.
 
-**What is left to try.** Build a part's regions off the loop, at an install and at a takeover, while the part sleeps. Their constructors schedule work and reserve memory on the
-leader, and the commit protocol must be recovered before any message is heard, so this is a change to the whole engine.
+**Second measurement.** Three servers had four cores, on a machine with a load of 40 to 70. The wait was 5.1 s again.
+
+| What | How much |
+|---|---|
+| The install's turn | About 100 samples of 10 ms: 24 for regions, 29 for `Rings.mark`, and the rest for JSON, stores and sharing |
+| Reading the catalog's record, on every server's loop | 30 to 40 samples |
+| The trial start at the catalog's leader, which builds the whole part once more | 940 MB allocated |
+| Collections while that survives | 1 to 2 s each. A pause of 0.4 s costs a server its leads, and the catalog's next leader repeats the trial. |
+
+A class histogram shows no large owner: each buffer with its reader's region is some hundreds of small objects.
+
+**Second attempt.** Regions without cuts got their protocols at their first run, which `Firing` spreads over turns. The sender wrote the part's JSON, and `Rings` used lists instead of a graph.
+The simulator's tests passed, but the wait was 4.5 s. With a young generation of 96 MB as well, no pause was over 0.3 s, and the wait was 2.6 s. These are single runs. Neither change was kept.
+
+**What is left to try.** All of that together, with the ends built in instalments too, and a trial start that lets go of each region once it has run. A small young generation
+costs every busy server more collections.
+
+## An undeploy that took 107 s to be refused
+
+A fixer saw this once, with a connector that slept in 176 MB heaps. Every undeploy unpacked the connector's whole definition, though it needs that only to tell items from tokens, and a deploy
+did so just to see that there was one. Each reading allocates about 200 MB for the topic above. Both now read it only when they need it (`TokensTest.theDefinitionIsNotRead…`). The 107 s were not
+reproduced, so this is the likely cause, not a proven one.

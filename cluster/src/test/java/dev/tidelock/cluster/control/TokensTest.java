@@ -123,6 +123,18 @@ class TokensTest {
                 .containsExactly(item);
     }
 
+    @Test
+    void theDefinitionIsNotReadForBuffersThatPutsReach() {
+        Layout layout = Bequest.withoutLineage(Bequest.define("main(in, out) { fifo1(in, out) }"));
+        List<Stock> held = List.of(new Stock(End.Kind.POP, "in->out", 1, 1, 0));
+
+        List<Stock> undelivered = Inheritance.undelivered(held, layout, () -> {
+            throw new AssertionError("the definition was read");
+        });
+
+        assertThat(undelivered).isEqualTo(held);
+    }
+
     private static String lanes(int count, String first, String last) {
         return """
                 lanes(in, out) {
