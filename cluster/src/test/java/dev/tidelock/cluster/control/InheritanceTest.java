@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
@@ -217,6 +218,28 @@ class InheritanceTest {
                             .places())
                     .hasSize(1);
         }
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            in, out, a | sync(in, x) fifo<9>(x, y) sync(y, out) transformer<"value.tonnes">(y, a) \
+            | in, out, b | sync(in, x) fifo<9>(x, y) sync(y, out) transformer<"value.tonnes">(x, b)
+            in, out, again | sync(in, x) fifo<9>(x, y) xrouter(y, out, r) syncdrain(r, again) fifo<9>(r, x) \
+            | in, out, again | sync(in, x) fifo<9>(x, y) xrouter(y, out, r) syncdrain(r, again) fifo<9>(r, x) \
+            fifofull<0>(y, c) fifofull<0>(c, k) syncdrain(k, x)
+            in, out | sync(in, x) readwrite<"[a, b]">(y, x) sync(y, out) \
+            | in, out, log | filter<"value > 0">(in, x) readwrite<"[a, b]">(y, x) sync(y, out) sync(y, log)
+            """)
+    void theBlindSpotsOfAChange(String ports, String channels, String newPorts, String newChannels) {
+        Definition before = Bequest.define("main(" + ports + ") { " + channels + " }");
+        Definition after = Bequest.define("main(" + newPorts + ") { " + newChannels + " }");
+        Function<String, List<String>> held =
+                name -> name.equals("x->y") || name.contains("$") ? List.of(name) : List.of();
+
+        Bequest change = new Bequest(before, held, after);
+
+        assertThatThrownBy(() -> assertThat(change.contents).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test
