@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -17,12 +18,14 @@ public final class Intake extends ChannelDuplexHandler {
     /** Of a longer request, the end may have waited with the client until the start was read. */
     private static final int WINDOW_BYTES = 32 << 10;
 
+    private static final long ROUGH_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final Channel channel;
     private final Supplier<Pulse> pulse;
     private final Liveness liveness;
 
-    /** Whether the kernel is asked what is unread, which takes a system call for each read and each write. */
-    private final boolean asks;
+    /** Whether the kernel is asked what is unread at each read and each write, or only after some of the reads. */
+    private final boolean exact;
 
     private long readBytes;
     private long burstStartBytes;
@@ -42,10 +45,14 @@ public final class Intake extends ChannelDuplexHandler {
     private boolean atLastByte;
 
     Intake(Channel channel, Supplier<Pulse> pulse, Liveness liveness, boolean exact) {
-        asks = exact && Sockets.areDated(channel);
+        this.exact = exact;
         this.channel = channel;
         this.pulse = Suppliers.memoize(pulse::get);
         this.liveness = liveness;
+        unreadSinceNanos = Sockets.areDated(channel)
+                ? System.nanoTime() - Sockets.sinceMadeNanos(channel)
+                : liveness.receipt().arrivedNanos();
+        countedNanos = unreadSinceNanos;
     }
 
     /** To be called as a request's head is read, and the result as its end is. */
@@ -71,10 +78,6 @@ public final class Intake extends ChannelDuplexHandler {
     public void channelActive(ChannelHandlerContext context) {
         pulse.get().join();
         var _ = channel.closeFuture().addListener(_ -> pulse.get().leave());
-        unreadSinceNanos = Sockets.areDated(channel)
-                ? System.nanoTime() - Sockets.sinceMadeNanos(channel)
-                : liveness.receipt().arrivedNanos();
-        countedNanos = unreadSinceNanos;
         context.fireChannelActive();
     }
 
@@ -117,18 +120,27 @@ public final class Intake extends ChannelDuplexHandler {
     /** What the client sends once it has an answer is then known to be newer than the answer, however busy the thread is. */
     @Override
     public void flush(ChannelHandlerContext context) {
-        if (burstStartBytes == readBytes && asks) {
+        if (burstStartBytes == readBytes && exact && Sockets.areDated(channel)) {
             count();
         }
         context.flush();
     }
 
-    /** A long pipeline may never be read to its end, so a count is kept until the reading has passed it. */
+    /**
+     * The end of a read does not show that the socket is empty, since the thread may have stood still in between. And a
+     * long pipeline may never be read to its end, so a count is kept until the reading has passed it.
+     */
     private void count() {
-        if (readBytes >= countedBytes) {
-            unreadSince(countedNanos);
-            countedNanos = System.nanoTime();
-            countedBytes = asks ? Sockets.receivedBytes(channel) : readBytes;
+        if (readBytes < countedBytes) {
+            return;
+        }
+        unreadSince(countedNanos);
+        long now = System.nanoTime();
+        if (!Sockets.areDated(channel)) {
+            unreadSince(liveness.receipt().arrivedNanos());
+        } else if (exact || now - countedNanos > ROUGH_COUNT_NANOS) {
+            countedNanos = now;
+            countedBytes = Sockets.receivedBytes(channel);
             if (readBytes >= countedBytes) {
                 unreadSince(countedNanos);
             }

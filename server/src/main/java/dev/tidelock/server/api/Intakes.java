@@ -24,12 +24,12 @@ public final class Intakes {
         return new Intakes(liveness, Duration.ofMillis(4), true);
     }
 
-    /** It sees any wait of over 50 ms, and costs a busy connection nothing. */
+    /** It sees any wait of over 50 ms, and costs a busy connection next to nothing. */
     public static Intakes rough(Liveness liveness) {
         return new Intakes(liveness, Duration.ofMillis(20), false);
     }
 
-    /** The channel need not have a thread yet. */
+    /** The channel need not have a thread yet, and must not have sent anything. */
     public Intake of(Channel channel) {
         return new Intake(
                 channel,

@@ -10,8 +10,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -24,6 +26,7 @@ import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,10 @@ class IntakeTest {
     private final Socket client = new Socket();
 
     private void connect(Intakes intakes) throws Exception {
+        connect(intakes, _ -> {});
+    }
+
+    private void connect(Intakes intakes, Consumer<Channel> beforeActive) throws Exception {
         Channel listener = new ServerBootstrap()
                 .group(threads)
                 .channelFactory(Sockets.LISTENERS)
@@ -51,6 +58,7 @@ class IntakeTest {
                         Intake intake = intakes.of(channel);
                         channel.pipeline().addLast(intake, new LineBasedFrameDecoder(100), new Lines(intake));
                         accepted.complete(channel);
+                        beforeActive.accept(channel);
                     }
                 })
                 .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -119,6 +127,43 @@ class IntakeTest {
     void aRoughDateSeesAShortStallToo() throws Exception {
         connect(Intakes.rough(network.liveness()));
         stall();
+        send("undeploy\n");
+        long overtakenNanos = pause();
+        woken.complete(true);
+
+        assertThat(nextDate()).isLessThan(overtakenNanos);
+    }
+
+    @Test
+    void andOneThatBeginsJustAfterARead() throws Exception {
+        connect(Intakes.rough(network.liveness()));
+        Channel channel = accepted.join();
+        var stalled = new CompletableFuture<Boolean>();
+        var afterRead = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelReadComplete(ChannelHandlerContext context) {
+                stalled.complete(true);
+                woken.join();
+                context.fireChannelReadComplete();
+            }
+        };
+        channel.eventLoop().submit(() -> channel.pipeline().addFirst(afterRead)).sync();
+        send("describe\n");
+        var _ = nextDate();
+        stalled.join();
+        send("undeploy\n");
+        long overtakenNanos = pause();
+        woken.complete(true);
+
+        assertThat(nextDate()).isLessThan(overtakenNanos);
+    }
+
+    @Test
+    void aGreetingDoesNotMakeAConnectionNewer() throws Exception {
+        connect(Intakes.rough(network.liveness()), channel -> {
+            woken.join();
+            var _ = channel.writeAndFlush(Unpooled.copiedBuffer("settings", US_ASCII));
+        });
         send("undeploy\n");
         long overtakenNanos = pause();
         woken.complete(true);

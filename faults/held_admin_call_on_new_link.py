@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""docs/api.md: "A change that a server has held up does nothing, and gets 503, once a later call has named the same
+connector". That also holds for a gRPC call on a connection that was made during the stall.
+
+A server stands still for `--stall` seconds. A client connects, and sends a forced `undeploy` without waiting for the
+server's settings, as HTTP/2 allows. Later the caller undeploys and deploys through another server, and an item is put.
+The item must still be there. With `--control` the connection is from before the stall."""
+
+import json
+import os
+import signal
+import socket
+import time
+import uuid
+
+from cluster import QUEUE, Cluster, Verdict, now, options, run, say
+from port_stream import field
+
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+HEADERS = {
+    ":method": "POST",
+    ":scheme": "http",
+    ":path": "/tidelock.v1.Admin/Call",
+    ":authority": "localhost",
+    "content-type": "application/grpc",
+    "te": "trailers",
+}
+
+
+def frame(kind: int, flags: int, stream: int, content: bytes) -> bytes:
+    return len(content).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + content
+
+
+def first_call(request: bytes) -> bytes:
+    head = "".join(f"\0{chr(len(name))}{name}{chr(len(value))}{value}" for name, value in HEADERS.items())
+    message = b"\0" + len(request).to_bytes(4) + request
+    return PREFACE + frame(4, 0, 0, b"") + frame(1, 4, 1, head.encode()) + frame(0, 1, 1, message)
+
+
+def case() -> Verdict:
+    args = options(control=False, stall=2.0, trials=3)
+    lost = 0
+    with Cluster(heap="512m") as c:
+        c.deploy("queue", QUEUE, c.site_of(0))
+        connector = c.call("describe", {"connector": "queue"}).check().body["connector"]
+        deploy = {"name": "queue", "connector": connector, "placement": [{"nodes": "*", "site": c.servers[0].site}]}
+        undeploy = {"name": "queue", "force": True}
+        catalog = c.index(c.call("status", {}).check().body["catalog"]["leader"])
+        slow = c.servers[next(server for server in (1, 2) if server != catalog)]
+        host, _, port = slow.address.rpartition(":")
+        for trial in range(args.trials):
+            early = socket.create_connection((host, int(port))) if args.control else None
+            time.sleep(2)
+            os.kill(slow.pid, signal.SIGSTOP)
+            began = now()
+            time.sleep(0.02)
+            with early or socket.create_connection((host, int(port))) as link:
+                request = field(1, "undeploy") + field(2, json.dumps(undeploy)) + field(3, uuid.uuid4().hex)
+                link.sendall(first_call(request))
+                time.sleep(args.stall / 4)
+                c.call("undeploy", undeploy).check()
+                c.call("deploy", deploy).check()
+                c.put("queue/in", f"writer{trial}", 1, "item").check()
+                time.sleep(max(0, began + args.stall - now()))
+                os.kill(slow.pid, signal.SIGCONT)
+                time.sleep(3)
+            say("the take got", taken := c.take("queue/out", f"reader{trial}", 1, timeoutMs=500))
+            lost += not taken.ok
+            c.call("deploy", deploy).check()
+    return not lost, f"{lost} of {args.trials} items were dropped by an undeploy from before their deployment"
+
+
+if __name__ == "__main__":
+    run(case)
