@@ -5,7 +5,7 @@
 - **Failed attempt.** While answers queued, the library looked at whether their handler's thread was parked on a future. If so, it completed out of turn all that
   something foreign depended on. Another independent model tester attached handlers by `anyOf(take, shutdown)`, each with a blocking put, and 76 of 200 items
   were handled out of order (`faults/relay_loses_order.py`). A parked thread does not say which future it waits for.
-- **Fix.** The futures do say it. `Waiters` follows the JDK's links from a queued answer to the threads that wait on it. Only an answer that a handler
+- **Fix.** The futures do say it. `Waiters` follows the JDK's links from a queued answer to the threads that wait on it. Only an answer that [the latest handler](handlers-overlap.md)
   waits for goes out of turn, and such answers go one at a time, in order.
 - **Cost.** The links are private, so it reads them with `sun.misc.Unsafe`. A JVM that denies that, or links futures otherwise, hangs as before, and reorders
   nothing. Such a wait takes 2 to 100 ms longer.

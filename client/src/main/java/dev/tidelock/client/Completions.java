@@ -1,12 +1,14 @@
 package dev.tidelock.client;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * wait for itself, so that future is completed out of turn.
  *
  * <p>A future is not told of a wait for a combination, as from {@code allOf}. So while answers queue behind handlers that
- * all wait for futures, it {@linkplain Waiters looks} for the first that a handler's wait depends on.
+ * all wait for futures, it {@linkplain Waiters looks} for the first that the latest handler's wait depends on.
+ * Any other handler, of this session or another, may just be waiting for that one to end.
  */
 final class Completions {
     /** The threads that are running handlers, of any session. */
@@ -36,8 +39,8 @@ final class Completions {
     /** Those that have come and wait for their turn, in order. */
     private final Queue<Answer> due = new ConcurrentLinkedQueue<>();
 
-    /** The threads that are running this session's handlers. */
-    private final Set<Thread> handlers = ConcurrentHashMap.newKeySet();
+    /** The threads that are running this session's handlers, in the order in which they began. */
+    private final Deque<Thread> handlers = new ConcurrentLinkedDeque<>();
 
     private final AtomicBoolean watching = new AtomicBoolean();
 
@@ -95,13 +98,17 @@ final class Completions {
 
     /** The caller counts as a handler from now on, so that those out of turn still run one at a time. */
     private synchronized @Nullable Answer takeAwaited() {
-        if (handlers.isEmpty() || !handlers.stream().allMatch(Completions::waitsForFuture)) {
+        Thread latest = handlers.peekLast();
+        if (latest == null || !waitsForFuture(latest) || !handlers.stream().allMatch(Completions::waitsForFuture)) {
             return null;
         }
-        Waiters waiters = new Waiters(IN_HANDLERS::contains);
+        Waiters waiters = new Waiters(latest::equals);
         for (Iterator<Answer> answers = due.iterator(); answers.hasNext(); ) {
             Answer answer = answers.next();
             if (waiters.anyWaitsFor(answer)) {
+                if (!latest.equals(handlers.peekLast())) {
+                    return null;
+                }
                 answers.remove();
                 handlers.add(Thread.currentThread());
                 return answer;
@@ -209,7 +216,9 @@ final class Completions {
 
         private void tell(@Nullable Outcome outcome, @Nullable Throwable error) {
             Thread thread = Thread.currentThread();
-            handlers.add(thread);
+            if (!handlers.contains(thread)) {
+                handlers.add(thread);
+            }
             IN_HANDLERS.add(thread);
             try {
                 if (!decide(() -> true)) {

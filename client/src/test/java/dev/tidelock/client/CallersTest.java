@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Callers that give up, throw or wait, in the ways that only Java has. */
 class CallersTest extends ClientFixture {
@@ -150,6 +152,28 @@ class CallersTest extends ClientFixture {
         ready.completeOnTimeout(true, 300, TimeUnit.MILLISECONDS).join();
 
         assertThat(all).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(handled).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneOfABatchThatAnotherHandlerWaitsFor(boolean sameSession) {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        PortReader batch = sameSession ? reader : connection.reader("queue/out", "batch");
+        CompletableFuture<Void> job = reader.takeAsync().thenRun(() -> {
+            CompletableFuture<Boolean> lookup = new CompletableFuture<>();
+            CompletableFuture<Void> slow = batch.takeAsync().thenRun(() -> {
+                lookup.completeOnTimeout(true, 300, TimeUnit.MILLISECONDS).join();
+                handled.add(1L);
+            });
+            CompletableFuture<Void> quick = batch.takeAsync().thenRun(() -> handled.add(2L));
+            var unused = putAll(writer, items(2, 4));
+            CompletableFuture.allOf(slow, quick).join();
+        });
+
+        assertAllComplete(putAll(writer, items(1, 2)));
+
+        assertThat(job).succeedsWithin(30, TimeUnit.SECONDS);
         assertThat(handled).containsExactly(1L, 2L);
     }
 
