@@ -16,7 +16,7 @@ final class LocalNote {
     private final Path folder;
     private final Path file;
 
-    /** Where release 0.2.0 would have left it, for any cluster. */
+    /** Where release 0.2.0 would have left it, for any cluster. Its servers do not name their cluster either. */
     private final Path unnamed;
 
     LocalNote(String kind, String cluster, String... subject) {
@@ -26,8 +26,8 @@ final class LocalNote {
     LocalNote(Path folder, String cluster, String... subject) {
         this.folder = folder;
         String about = String.join("\n", subject);
-        file = folder.resolve(hash(cluster + "\n\n" + about));
         unnamed = folder.resolve(hash(about));
+        file = cluster.isEmpty() ? unnamed : folder.resolve(hash(cluster + "\n\n" + about));
     }
 
     private static String hash(String text) {

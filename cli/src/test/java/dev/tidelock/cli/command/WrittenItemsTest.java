@@ -45,6 +45,16 @@ class WrittenItemsTest {
         assertThat(runAt(2).wasWrittenEarlier(FIRST)).isTrue();
     }
 
+    @Test
+    void aNoteOutlastsTheUpgradeOfServersThatDidNotNameTheirCluster() throws IOException {
+        var before = new WrittenItems(new LocalNote(folder, "", "q/out", "audit"), 1, 0);
+        before.add(FIRST);
+        before.conclude(false);
+
+        var after = new WrittenItems(new LocalNote(folder, "live", "q/out", "audit"), 2, 0);
+        assertThat(after.wasWrittenEarlier(FIRST)).isTrue();
+    }
+
     private WrittenItems runAt(long nextSeq) {
         return new WrittenItems(new LocalNote(folder, "live", "q/out", "billing"), nextSeq, 0);
     }
