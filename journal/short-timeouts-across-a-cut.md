@@ -12,7 +12,7 @@
 The earlier fixes all count on a second try, which these requests do not live to make.
 
 **The last call.** Just before a request is refused for its timeout, a second automaton over its own fragment looks for a step with that request, ignoring what
-reserves its port. No round trip is measured. The far rival loses nothing, since the request would have been refused.
+reserves its port. No round trip is measured. The far rival loses no step that it could have had, but [is passed](last-call-passes-older-writer.md).
 
 **The lobby.** A buffer's end is no longer offered as blocked while rounds rely on its other end. The share waits at the buffer until they are over, and the buffer
 is no reason meanwhile. After 400 ms the share is refused and the end is offered as blocked. A request on the buffer's own shard outstays its timeout instead.

@@ -167,6 +167,7 @@ public final class Coordinator {
             stopWaitingFor(round, piece);
             cut(round, vote.getPrefix());
             if (vote.hasLook()) {
+                round.farTakes.heard(piece, vote.getLook());
                 looks.heard(round, piece, vote.getPrefix(), vote.getLook());
             }
             // A participant names its term only if it has not saved its share yet.
@@ -364,7 +365,9 @@ public final class Coordinator {
                 return false;
             }
         }
-        for (Hold hold : holds) {
+        List<Hold> settled = round.farTakes.settle(holds);
+        for (int place = 0; place < holds.size(); place++) {
+            Hold hold = holds.get(place);
             LiveEnd end = hold.end();
             if (hold.role() == Hold.Role.ROOM) {
                 OwnEnd sink = (OwnEnd) end;
@@ -373,12 +376,12 @@ public final class Coordinator {
                 sink.history.usedTicket = usedTicket;
                 continue;
             }
-            if (hold.role() == Hold.Role.USE) {
-                end.commit(hold);
+            if (settled.get(place).role() == Hold.Role.USE) {
+                end.commit(settled.get(place));
             }
             end.release(hold, true);
         }
-        region.stepHappened(holds);
+        region.stepHappened(settled);
         return true;
     }
 

@@ -141,7 +141,7 @@ final class Participant {
         Messages.Notice.Builder vote = Wire.notice(Messages.Notice.Kind.VOTE, round, routeBack, 0);
         if (share != null && !share.inherited && share.decisionRoute == null) {
             Sight.Finding finding = share.sight.lookAgain(mayBind);
-            vote.setPrefix(finding.prefix()).setLook(finding.look());
+            vote.setPrefix(finding.prefix()).setLook(FarTakes.describe(finding.look(), share.holds));
             if (finding.look().getBound()) {
                 context.count(Counter.LATE_BINDINGS);
                 List<Effect.SavedHold> holds =
@@ -240,7 +240,7 @@ final class Participant {
                         prefix)
                 .setParticipantTerm(earlyTerm);
         if (share.look != null) {
-            vote.setLook(share.look);
+            vote.setLook(FarTakes.describe(share.look, share.holds));
         }
         relay.send(vote.build(), !votesLast);
     }

@@ -51,6 +51,8 @@ public final class Round {
     /** Of the coordinator's own ends. */
     final Sight sight;
 
+    final FarTakes farTakes = new FarTakes();
+
     final Places places = new Places();
 
     /** It has asked again because of what came or went at its own sinks. */

@@ -88,6 +88,8 @@ public abstract class LiveEnd {
 
     public abstract Collection<? extends Lane> lanes();
 
+    public abstract @Nullable Lane lane(int id);
+
     /** A cell's content, whatever rounds in flight will make of it. */
     public abstract @Nullable Value settledContent();
 

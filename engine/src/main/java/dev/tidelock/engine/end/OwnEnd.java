@@ -27,6 +27,7 @@ public abstract class OwnEnd extends LiveEnd {
         return List.of();
     }
 
+    @Override
     public @Nullable Lane lane(int id) {
         return null;
     }

@@ -13,12 +13,13 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a request whose timeout has passed a step within its own fragment, though its port is kept for an older request
- * elsewhere. That one loses nothing, since the request would be refused. The fragment's ends come first in a view, so they have
+ * elsewhere. It passes no older request that a step within the fragment could serve in its place. The fragment's ends come first in a view, so they have
  * the same numbers here.
  */
 final class LastCall implements Ends {
@@ -43,12 +44,13 @@ final class LastCall implements Ends {
     boolean serve(Lane lane) {
         if (lane.end.isHeld()
                 || !lane.end.admits(region.part.self)
+                || isBehindOtherTakes(lane)
                 || !allowance.renew(view).covers(0)) {
             return false;
         }
         expired = lane;
         try {
-            Step step = find();
+            Step step = find(lane);
             if (step != null) {
                 fire(step, lane);
             }
@@ -61,7 +63,15 @@ final class LastCall implements Ends {
         }
     }
 
-    private @Nullable Step find() {
+    /** Rounds may have reserved the older takes. Older puts may be unable to flow, which the search shows. */
+    private static boolean isBehindOtherTakes(Lane lane) {
+        return lane.end.kind().sink()
+                && IntStream.rangeClosed(0, lane.end.reserved)
+                        .noneMatch(choice -> lane.equals(lane.end.choice(choice)));
+    }
+
+    private @Nullable Step find(Lane lane) {
+        BitSet owed = new BitSet();
         Step step = new Step();
         step.limit(region.part.budget.stepBytes());
         for (int others = 0; others < MOST_OTHER_STEPS; others++) {
@@ -69,12 +79,20 @@ final class LastCall implements Ends {
             if (!automaton.next(step, allowance)) {
                 break;
             }
-            if (IntStream.range(0, step.uses()).map(step::end).anyMatch(this::isCalled)) {
-                return step;
+            for (int use = 0; use < step.uses(); use++) {
+                if (isCalled(step.end(use))) {
+                    boolean isNext = lane.end.kind().sink() || lane.equals(lane.end.choice(step.choice(use)));
+                    return isNext && usedEnds(step).noneMatch(owed::get) ? step : null;
+                }
             }
+            usedEnds(step).filter(end -> !view.end(end).definition.lossy()).forEach(owed::set);
             leftOut.set(step.end(0));
         }
         return null;
+    }
+
+    private static IntStream usedEnds(Step step) {
+        return IntStream.range(0, step.uses()).map(step::end);
     }
 
     private void fire(Step step, Lane lane) {
@@ -122,20 +140,19 @@ final class LastCall implements Ends {
 
     @Override
     public long since(int end) {
-        return isCalled(end) ? 0 : view.since(end);
+        return view.since(end);
     }
 
     @Override
     public long since(int end, int choice) {
-        return isCalled(end) ? 0 : view.since(end, choice);
+        return view.since(end, choice);
     }
 
     @Override
     public @Nullable Value item(int end, int choice) {
-        if (expired != null && isCalled(end)) {
-            return choice == 0 ? expired.item(expired.cursor) : null;
-        }
-        return view.item(end, choice);
+        boolean younger =
+                isCalled(end) && choice > 0 && Objects.equals(view.end(end).choice(choice - 1), expired);
+        return younger ? null : view.item(end, choice);
     }
 
     @Override

@@ -165,6 +165,11 @@ final class MirrorEnd extends LiveEnd {
     }
 
     @Override
+    public @Nullable Lane lane(int id) {
+        return lanes.get(id);
+    }
+
+    @Override
     public @Nullable Value settledContent() {
         return content;
     }

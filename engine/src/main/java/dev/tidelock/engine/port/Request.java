@@ -36,6 +36,9 @@ final class Request {
 
     long expiredNanos;
 
+    /** It has been left for steps to find since it expired. */
+    boolean lingered;
+
     Expiry expiry = Expiry.CANCELLED;
 
     /** Those of its sessions that have asked only for a refusal. */
@@ -77,6 +80,7 @@ final class Request {
     /** The session becomes the last to have asked, and the time starts afresh. */
     void add(PortSession session) {
         expired = false;
+        lingered = false;
         if (sessions.contains(session)) {
             removeIf(session::equals);
         }

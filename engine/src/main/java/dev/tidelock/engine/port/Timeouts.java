@@ -122,8 +122,17 @@ final class Timeouts {
     }
 
     private void awaitRefusal(PortSession session, Request request) {
-        Timers.Timer grace = context.timers.after(GRACE_NANOS, () -> giveUp(session, request, whyUnsettled(request)));
-        request.keep(session, 0, grace);
+        request.keep(session, 0, context.timers.after(GRACE_NANOS, () -> endGrace(session, request)));
+    }
+
+    /** A round that has found a lingering request gets as long for its decision as one that came in time. */
+    private void endGrace(PortSession session, Request request) {
+        Runnable giveUp = () -> giveUp(session, request, whyUnsettled(request));
+        if (request.lingered && request.sessions().contains(session)) {
+            request.keep(session, 0, context.timers.after(LINGER_NANOS, giveUp));
+        } else {
+            giveUp.run();
+        }
     }
 
     /** Takes that wait only for their turn to be refused are not given up. */
@@ -164,6 +173,7 @@ final class Timeouts {
             boolean lingers = first.expiry == Request.Expiry.WAITED
                     && overdueNanos < LINGER_NANOS
                     && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
+            first.lingered |= lingers;
             if (lingers || (behind && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;

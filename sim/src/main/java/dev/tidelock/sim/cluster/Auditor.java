@@ -46,6 +46,7 @@ final class Auditor {
     private final Map<Round, Integer> prefixes = new HashMap<>();
     private final Set<Share> everPrepared = new HashSet<>();
     private final Map<Seq, Settlement> settlements = new HashMap<>();
+    private final Map<Long, LossyWays> lossyWays = new HashMap<>();
     private long deployment;
 
     /** The shard's committed state, as a follower that never restarted has it. */
@@ -72,7 +73,10 @@ final class Auditor {
         RecordReader.read(record, effect -> {
             switch (effect) {
                 case Effect.Select select -> deployment = select.deployment();
-                case Effect.Install install -> deployment = install.part().deployment();
+                case Effect.Install install -> {
+                    deployment = install.part().deployment();
+                    lossyWays().add(install.part());
+                }
                 case Effect.ReserveSteps _ -> {}
                 default -> {
                     PartStore part = store.part(deployment);
@@ -204,15 +208,17 @@ final class Auditor {
                         .allMatch(Boolean::booleanValue));
     }
 
-    private static boolean isSameOrBound(PartStore part, Effect.SavedHold before, Effect.SavedHold after) {
+    private LossyWays lossyWays() {
+        return lossyWays.computeIfAbsent(deployment, _ -> new LossyWays());
+    }
+
+    private boolean isSameOrBound(PartStore part, Effect.SavedHold before, Effect.SavedHold after) {
         End end = part.ends().get(before.use().end()).end();
         return before.equals(after)
                 || (before.reason()
                         && !after.reason()
                         && end.kind() == End.Kind.TAKE
-                        && (end.lossy()
-                                || part.part().savingPorts() == null
-                                || part.part().savingPorts().contains(end.name()))
+                        && lossyWays().leadTo(end)
                         && before.step() == after.step()
                         && after.use().value() != null
                         && before.use().end() == after.use().end()

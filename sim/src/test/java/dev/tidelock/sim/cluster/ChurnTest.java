@@ -1,14 +1,20 @@
 package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.TracedStep;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Requests that come and go stop no step across a cut, and are served where they can be. */
 class ChurnTest {
     private static final int SUBSCRIBERS = 20;
+    private static final String BROADCAST = """
+            (in, x, y) { lossy(in, p) filter<"value >= 0">(p, x) lossy(in, q) filter<"value >= 0">(q, y) }""";
     private static final String DESK = """
             (in, low, routine, out) {
               filter<"value <= 0">(in, routine) filter<"value > 0">(in, high) prioritymerger(high, low, out)
@@ -118,6 +126,115 @@ class ChurnTest {
                 "far=%d other=%1$d near=%d poll=%2$d o=%2$d".formatted(farShard, 1 - farShard),
                 timeoutMillis,
                 roundTripMillis);
+    }
+
+    @Test
+    void aFilteredBroadcastRegainsItsPaceAfterAShortRound() {
+        Lockstep cluster = new Lockstep(BROADCAST, "in=0 p=1 x=1 q=2 y=2");
+        Service writer = cluster.open("in");
+        Service first = cluster.open("x");
+        Service second = cluster.open("y");
+        cluster.spread(20);
+        Runnable stream = () -> {
+            writer.keepOpen(16);
+            first.keepOpen(256);
+            second.keepOpen(256);
+        };
+        writer.put(item(0));
+        cluster.run(1000, stream);
+        long aborted = cluster.count("aborted_rounds");
+        int taken = first.completions();
+
+        cluster.run(1000, stream);
+
+        assertThat(aborted).isPositive();
+        assertThat(cluster.count("aborted_rounds")).isEqualTo(aborted);
+        assertThat(first.completions() - taken).isGreaterThan(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROADCAST, "(in, x, y) { lossy(in, p) sync(p, x) lossy(in, q) sync(q, y) }"})
+    void aTraceShowsTheTakesThatHappenedAtOtherShards(String shape) {
+        Lockstep cluster = new Lockstep(shape, "in=0 p=1 x=1 q=2 y=2");
+        List<TracedStep> steps = new ArrayList<>();
+        for (int shard = 0; shard < 3; shard++) {
+            Admin admin = cluster.host(shard).engine.admin();
+            requireNonNull(admin.tracers(admin.report().getFirst().deployment()))
+                    .add(steps::add);
+        }
+        Service writer = cluster.open("in");
+        Map<String, Service> readers = Map.of("x", cluster.open("x"), "y", cluster.open("y"));
+        cluster.spread(40);
+        SplittableRandom random = new SplittableRandom(1);
+
+        cluster.run(5000, () -> {
+            writer.keepOpen(1, item(cluster.millis()));
+            Stream.of("x", "y")
+                    .filter(_ -> random.nextInt(150) == 0)
+                    .map(readers::get)
+                    .forEach(each -> each.poll(50));
+        });
+        cluster.run(1000);
+
+        readers.forEach((port, reader) -> assertThat(steps.stream()
+                        .flatMap(step -> step.uses().stream())
+                        .filter(use -> use.name().equals(port))
+                        .map(TracedStep.Use::value))
+                .isNotEmpty()
+                .containsExactlyElementsOf(reader.taken));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "young"})
+    void aBriefPutPassesNoOlderWriterWhileARoundGoesAlone(String patientPort) {
+        Lockstep cluster = new Lockstep(
+                BROADCAST.replace(
+                        "y) { ",
+                        "y, old, young, out) { sync(old, out) sync(young, out) filter<\"value < 0\">(in, out) "),
+                "in=0 old=0 young=0 out=0 p=1 x=1 q=2 y=2");
+        Service writer = cluster.open("in");
+        List<Service> subscribers = List.of(cluster.open("x"), cluster.open("y"));
+        Service patient = cluster.open(patientPort, "patient");
+        Service brief = cluster.open("young");
+        Service reader = cluster.open("out");
+        cluster.spread(80);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int put = 0; put < 100; put++) {
+            patient.put(item(1));
+        }
+
+        // The patient writer goes to the back when it is served, but each brief put comes after that.
+        cluster.run(10_000, () -> {
+            writer.keepOpen(1);
+            subscribers.stream().filter(_ -> random.nextInt(100) == 0).forEach(each -> each.poll(50));
+            if (cluster.millis() % 200 == 0) {
+                reader.keepOpen(1);
+            }
+            brief.poll(0, item(2));
+        });
+
+        assertThat(reader.taken).hasSizeGreaterThan(10).containsOnly(item(1));
+    }
+
+    @Test
+    void aPutThatAFarRoundFindsLingeringLearnsItsOutcome() {
+        Lockstep cluster = new Lockstep("(high, low, out) { prioritymerger(high, low, out) }", "high=1 low=0 out=0");
+        Service urgent = cluster.open("high");
+        Service routine = cluster.open("low");
+        Service reader = cluster.open("out");
+        cluster.spread(160);
+        SplittableRandom random = new SplittableRandom(1);
+
+        cluster.run(20_000, () -> {
+            routine.keepOpen(1);
+            reader.keepOpen(1);
+            if (random.nextInt(200) == 0) {
+                urgent.poll(30);
+            }
+        });
+
+        assertThat(urgent.hears()).noneMatch(news -> news.endsWith("unknown"));
+        assertThat(urgent.completions()).isPositive();
     }
 
     /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
