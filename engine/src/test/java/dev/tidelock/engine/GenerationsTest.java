@@ -183,6 +183,28 @@ class GenerationsTest {
         assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andWhenOnlyTombstonesOfResumesAreLeft(boolean restarts) throws IOException {
+        long before = nowNanos;
+        open(new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        for (int other = 0; other <= StoredGenerations.TOMBSTONES; other++) {
+            new Client("other", new Opening(true, 100 + other));
+        }
+        run();
+        long after = nowNanos;
+        if (restarts) {
+            restart();
+        } else {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            failOver();
+        }
+
+        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(single(FIRST_GENERATION, restarts ? nowNanos : after).state).isEqualTo("open");
+    }
+
     @Test
     void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsLateRequestsOut() throws IOException {
         engine.admin().limitStoredBytes(8 * 48 * 20);

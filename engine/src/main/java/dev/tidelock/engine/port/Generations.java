@@ -155,6 +155,12 @@ final class Generations {
         }
         part.write(new Effect.Tombstone(port.store.index(), key, generation));
         part.account.countTombstones(stored.tombstones() - before);
+        if (stored.mayHaveDisplaced() && stored.erasureAfterDisplaced() == null) {
+            // The next leader dates the lost tombstones by an erasure, so there is always one, if only of nobody.
+            long erasure = -unique();
+            context.births.noteOwn(erasure);
+            bury(key("", erasure), erasure);
+        }
     }
 
     private long unique() {

@@ -54,9 +54,13 @@ public final class StoredGenerations {
         return tombstones.getFirst();
     }
 
+    public boolean mayHaveDisplaced() {
+        return tombstones.size() >= TOMBSTONES || pushedOut != null;
+    }
+
     /** The first erasure since the tombstones that have been pushed out, if any may have been. */
     public Effect.@Nullable Tombstone erasureAfterDisplaced() {
-        return tombstones.size() < TOMBSTONES && pushedOut == null
+        return !mayHaveDisplaced()
                 ? null
                 : tombstones.stream()
                         .filter(tombstone -> tombstone.generation() < 0)
