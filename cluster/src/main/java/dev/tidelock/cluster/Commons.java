@@ -23,6 +23,10 @@ public final class Commons {
     private final long heapBytes;
     private final Duration patience;
     private final AtomicLong usedBytes = new AtomicLong();
+
+    /** The part of {@link #usedBytes} that is for deploys' requests, which a {@link Workroom} bounds. */
+    private long requestBytes;
+
     private volatile long connectorBytes;
 
     public Commons(long heapBytes, Duration patience) {
@@ -44,6 +48,18 @@ public final class Commons {
         return usedBytes.get() < sizeBytes() ? ownLimit : ownLimit / 4;
     }
 
+    /** Reads a deploy's request and keeps it through the deploy's stages, which therefore do not wait for its room. */
+    public <T> T keepRequest(long bytes, Supplier<T> stages) {
+        return work(bytes, () -> {
+            countRequest(bytes);
+            try {
+                return stages.get();
+            } finally {
+                countRequest(-bytes);
+            }
+        });
+    }
+
     /** Does a stage of a deploy once there is room. It is brief, so it may borrow some of what is kept for the shards. */
     public <T> T work(long bytes, Supplier<T> stage) {
         Deadline deadline = Deadline.after(patience);
@@ -54,8 +70,7 @@ public final class Commons {
                         ("the deploy would take about %d MiB of a server's memory to check, and the limit is what its"
                                         + " connectors, clients and other deploys leave, %d MiB")
                                 .formatted(
-                                        Math.ceilDiv(bytes, 1 << 20),
-                                        Math.max(0, workBytes() - usedBytes.get()) >> 20));
+                                        Math.ceilDiv(bytes, 1 << 20), Math.max(0, workBytes() - rivalBytes()) >> 20));
             }
             Waiting.sleep(POLL);
         }
@@ -66,8 +81,18 @@ public final class Commons {
         }
     }
 
+    private synchronized void countRequest(long moreBytes) {
+        requestBytes += moreBytes;
+    }
+
+    /** What a stage can wait for. An otherwise idle server still holds the deploy's JSON and a few connections. */
+    private synchronized long rivalBytes() {
+        long bytes = usedBytes.get() - requestBytes;
+        return bytes <= Workroom.mostJsonBytes(heapBytes) + SMALL_WORK_BYTES ? 0 : bytes;
+    }
+
     private synchronized boolean tryTake(long bytes) {
-        boolean fits = bytes <= SMALL_WORK_BYTES || usedBytes.get() + bytes <= workBytes();
+        boolean fits = bytes <= SMALL_WORK_BYTES || rivalBytes() + bytes <= workBytes();
         count(fits ? bytes : 0);
         return fits;
     }

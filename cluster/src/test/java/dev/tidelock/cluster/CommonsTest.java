@@ -21,6 +21,19 @@ class CommonsTest {
     }
 
     @Test
+    void aLoneDeployWaitsNeitherForItsRequestNorForItsJson() {
+        commons.count(20 * MEBIBYTE);
+        assertThat(commons.keepRequest(100 * MEBIBYTE, () -> commons.work(140 * MEBIBYTE, () -> true)))
+                .isTrue();
+        assertThat(commons.keepRequest(100 * MEBIBYTE, () -> commons.allowed(1000)))
+                .isEqualTo(250);
+
+        commons.count(20 * MEBIBYTE);
+        assertThatThrownBy(() -> commons.keepRequest(100 * MEBIBYTE, () -> commons.work(140 * MEBIBYTE, () -> true)))
+                .hasFieldOrPropertyWithValue("kind", ClusterException.Kind.UNAVAILABLE);
+    }
+
+    @Test
     void aLargeDeployNeedsWhatClientsAndConnectorsLeave() {
         commons.count(100 * MEBIBYTE);
         assertThatThrownBy(() -> commons.work(100 * MEBIBYTE, () -> true))

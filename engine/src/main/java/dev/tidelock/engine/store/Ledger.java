@@ -121,6 +121,15 @@ public final class Ledger {
         }
     }
 
+    void forEachSavedPut(Consumer<Value> action) {
+        for (Effect.Await run : savedRequests()) {
+            Value value = run.terms().value();
+            if (value != null) {
+                action.accept(value);
+            }
+        }
+    }
+
     /** The unsettled requests that are saved, in order. */
     public List<Effect.Await> savedRequests() {
         return saved == null ? List.of() : saved.describe(end, lane, nextSeq);

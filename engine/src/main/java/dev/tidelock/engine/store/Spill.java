@@ -89,6 +89,7 @@ public final class Spill {
         for (PartStore part : store.parts()) {
             if ((part.stage() == Stage.DISCARDED) == ended) {
                 EndStore.forEachValue(part.ends(), once);
+                part.ends().forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachSavedPut(once)));
                 part.orphans().forEach(orphan -> once.accept(orphan.packed()));
             }
         }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Overflow;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -37,6 +38,24 @@ class SpillTest {
         assertThat(ended).filteredOn(kept -> !kept.packed().isStowed()).hasSize(1);
         assertThat(running).noneMatch(kept -> kept.packed().isStowed());
         assertThat(ended).allMatch(kept -> kept.state().size() == BYTES);
+    }
+
+    @Test
+    void savedPutsGoToDiskToo() {
+        Store waiting = Samples.store(Format.VERSION);
+        List<Value> values = LongStream.range(100, 120)
+                .mapToObj(seq -> {
+                    var value = new Value(ByteString.copyFrom(new byte[BYTES]), true);
+                    waiting.apply(new Effect.Select(2));
+                    waiting.apply(new Effect.Await(0, 0, seq, seq, new Effect.Terms(1000, seq, value)));
+                    return value;
+                })
+                .toList();
+
+        spill.review(waiting, 20 * BYTES);
+
+        assertThat(values).filteredOn(value -> !value.isStowed()).hasSizeLessThanOrEqualTo(8);
+        assertThat(values).allMatch(value -> value.bytes().size() == BYTES);
     }
 
     private List<Effect.Orphan> keep(long from, long to, Stage stage) {

@@ -107,7 +107,7 @@ public final class AdminApi implements AutoCloseable {
                             "the connector is too large: reading it would take",
                             bytes,
                             Runtime.getRuntime().maxMemory());
-                    return Commons.OF_PROCESS.work(bytes, work);
+                    return Commons.OF_PROCESS.keepRequest(bytes, work);
                 });
             }
             if (json.size() > SMALL_REQUEST_BYTES) {

@@ -1,6 +1,7 @@
 package dev.tidelock.server.http;
 
 import dev.tidelock.server.api.Connections;
+import dev.tidelock.server.security.Token;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -41,7 +42,10 @@ final class Bulk extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        undecodedBytes += bytes instanceof ByteBuf piece ? piece.readableBytes() : 0;
+        if (bytes instanceof ByteBuf piece) {
+            // The decoder keeps no more. Past that, or after any malformed request, it drops all that comes.
+            undecodedBytes = Math.min(Token.HEADER_BYTES, undecodedBytes + piece.readableBytes());
+        }
         context.fireChannelRead(bytes);
         review(context);
     }

@@ -93,13 +93,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A request that the network held may come together with its close, which is then read first. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        // A request that has not all arrived has done nothing, so a client that stalls keeps nobody out with it.
+        makeWayIfMidRequest(context);
+        context.executor().execute(() -> answerNext(context));
+        context.fireChannelReadComplete();
+    }
+
+    /** A request that has not all arrived has done nothing, so a client that stalls keeps nobody out with it. */
+    private void makeWayIfMidRequest(ChannelHandlerContext context) {
         if (!arrivals.isEmpty() && hasNothingToAnswer()) {
             midRequest = true;
             connections.setIdle(context.channel(), true);
         }
-        context.executor().execute(() -> answerNext(context));
-        context.fireChannelReadComplete();
     }
 
     /** Reading goes on while a request waits, since that is how a closed connection is noticed. */
@@ -185,6 +189,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (write.isSuccess()) {
                 answering = null;
                 connections.setIdle(context.channel(), arrivals.isEmpty());
+                makeWayIfMidRequest(context);
                 answerNext(context);
             } else {
                 var _ = context.close();

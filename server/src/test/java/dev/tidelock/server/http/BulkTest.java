@@ -40,6 +40,14 @@ class BulkTest {
         assertThat(receive(bulk, 1).isOpen()).isFalse();
     }
 
+    @Test
+    void whatTheDecoderDropsKeepsNobodyOut() {
+        var many = new Connections(() -> 1000);
+
+        assertThat(receive(new Bulk(many, () -> 1), 4_000_000).isOpen()).isTrue();
+        assertThat(many.resize(900)).isTrue();
+    }
+
     private static EmbeddedChannel receive(Bulk bulk, int bytes) {
         var channel = new EmbeddedChannel(bulk);
         channel.writeInbound(Unpooled.wrappedBuffer(new byte[bytes]));
