@@ -16,7 +16,8 @@
 **Cost.** Terms take four bytes in records of steps that span shards. After a restart of the whole cluster each server causes one edit of the catalog.
 
 **Clocks that were ahead.** An independent model tester of this fix started a cluster once with its clocks a day ahead (`faults/fast_clock_revives_abandoned_backup.py`). No right date then reached the stored term, and both
-histories counted on from it. Such dates now count from a later era. If the clocks were ahead only in the history that was given up, its terms are the higher. A starting copy therefore also sets itself aside
+histories counted on from it. Such dates now count from a later era. At first any error of over a minute began one, and a third independent model tester showed that it then
+outlasted the error (`faults/era_outlives_clock_error.py`; `TermsTest`). It now takes 15 hours, which is more than any time zone. A smaller error still confuses two histories that both begin before the date has made up for it. If the clocks were ahead only in the history that was given up, its terms are the higher. A starting copy therefore also sets itself aside
 if a majority with a leader has committed what it lacks. When all copies restart together there is no such leader, and that case is open (`--when tuesday --together`).
 Letting the majority win without a leader was set aside. The same three disks arise when two copies get a Tuesday backup and the clocks were right, and there the single copy is the one to keep.
 

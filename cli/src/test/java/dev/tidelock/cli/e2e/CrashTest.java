@@ -131,6 +131,10 @@ class CrashTest {
                 .contains("may be lost", "--yes")
                 .containsPattern("gives up its copies on s., s.");
         cli.ok("recover", "--shard", status.catalog().id(), "--from", survivor, "--yes");
+        assertThat(cli.run("recover", "--shard", shard, "--from", survivor)
+                        .exits(1)
+                        .err())
+                .contains("may be lost", "--yes");
         cli.ok("recover", "--shard", shard, "--from", survivor, "--yes");
         assertThat(cli.ok("take", "queue/out", "--timeout", "1m").lines()).containsExactly("1");
     }

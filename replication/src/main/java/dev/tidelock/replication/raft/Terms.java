@@ -17,8 +17,8 @@ final class Terms {
      */
     private static final long ERA_SECONDS = 1L << 26;
 
-    /** Clocks that differ a little, and quick elections, begin no era. */
-    private static final long SLACK_SECONDS = 60;
+    /** An error of hours begins no era. The date soon makes up for it, whereas an era of one history alone would last. */
+    private static final long SLACK_SECONDS = Duration.ofHours(15).toSeconds();
 
     /** Users of a term take it for 32 bits, and a clock may be wrong by centuries. */
     private static final long LAST_DATED = (1L << 31) - (1L << 28);
