@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -74,7 +75,8 @@ final class Effects {
     /** Copies of one value, such as those of split buffers, become one object, which a record or a message then holds once. */
     private boolean givesOver(long mostBytes, Effort effort, Step step) {
         Set<Value> read = Sets.newIdentityHashSet();
-        Map<Value, Value> given = new HashMap<>();
+        // Equal results of expressions have each taken their memory, and do so again wherever they are sent.
+        Map<Value, Value> given = mostBytes < Step.MOST_BYTES ? new IdentityHashMap<>() : new HashMap<>();
         long bytes = 0;
         for (int use = 0; use < step.uses() && bytes <= mostBytes; use++) {
             Value value = step.value(use);

@@ -141,7 +141,14 @@ final class Gathering {
                     && (Reservations.areBehindOneChild(ends) ? unusedNanos > 2 * attemptNanos : ends.size() > 2)) {
                 context.count(Counter.GATHERINGS);
                 negotiation.timeVotes();
-                attempt = new Attempt(lane, lane.position(), ends, nowTicket + attemptNanos);
+                // The ends are withheld from others meanwhile, so a slow fragment that the step lacks must not count.
+                long ownNanos = ATTEMPT_VOTES
+                        * ends.stream()
+                                .filter(MirrorEnd.class::isInstance)
+                                .mapToLong(end -> ((MirrorEnd) end).piece.votes.lateNanos())
+                                .max()
+                                .orElse(voteNanos);
+                attempt = new Attempt(lane, lane.position(), ends, nowTicket + ownNanos);
                 pauses.put(
                         lane.end,
                         nowTicket + attemptNanos + Math.min(waitedNanos, LONGEST_PAUSE_ATTEMPTS * attemptNanos));

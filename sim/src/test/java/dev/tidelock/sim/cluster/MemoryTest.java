@@ -491,7 +491,7 @@ class MemoryTest {
 
     @Test
     void aStepThatDoesNotFitItsShardRefusesAPutAndLeavesAStoredItemWaiting() {
-        String fan = "for i = 1..20 { transformer<\"value + '\" + i + \"'\">(hub, m[i]) fifo1(m[i], out[i]) }";
+        String fan = "for i = 1..20 { transformer<\"value + ''\">(hub, m[i]) fifo1(m[i], out[i]) }";
         Lockstep direct = new Lockstep("(hub, out[1..20]) { " + fan + " }", "");
         Lockstep stored = new Lockstep("(in, out[1..20]) { fifo1(in, hub) " + fan + " }", "");
         List.of(direct, stored)
