@@ -218,6 +218,9 @@ final class Auditor {
                 || (before.reason()
                         && !after.reason()
                         && end.kind() == End.Kind.TAKE
+                        && (end.lossy()
+                                || part.part().savingPorts() == null
+                                || part.part().savingPorts().contains(end.name()))
                         && lossyWays().leadTo(end)
                         && before.step() == after.step()
                         && after.use().value() != null
