@@ -5,6 +5,7 @@ A queue holds 1 and 2 when it is changed. The change may be refused. Then 3 and 
   join      A second queue beside it carries each item's tenfold, and a `binop` joins the two.
   window    A ring of two tokens lets two items in at a time, and each take gives a token back.
   full      The same with a queue of two places.
+  loop      A second queue and its join are added inside a loop, which a put at `again` would send an item round.
   approval  Each item needs a put at `ok`. That moves from the queue's exit to its entrance.
 `--control` makes the change while the queue is empty.
 """
@@ -13,8 +14,9 @@ from collections.abc import Sequence
 
 from cluster import Cluster, Verdict, options, require, run, say
 
-IMPORTS = "import reo.binop;\nimport reo.fifofull;\n"
+IMPORTS = "import reo.binop;\nimport reo.fifofull;\nimport reo.xrouter;\n"
 QUEUE = "sync(in, x) fifo<10>(x, y)"
+LOOP = f"(in, again, out) {{{{ {QUEUE} xrouter(z, out, r) syncdrain(r, again) fifo<10>(r, x) {{}} }}}}"
 FORMS = {
     "join": (
         f'(in, out) {{ {QUEUE} transformer<"[value, value * 10]">(y, out) }}',
@@ -28,6 +30,7 @@ FORMS = {
         "(in, out) { sync(in, x) fifo<2>(x, y) sync(y, out) }",
         "(in, out) { sync(in, x) fifo<2>(x, y) sync(y, out) fifofull<0>(y, r) fifofull<0>(r, k) syncdrain(k, x) }",
     ),
+    "loop": (LOOP.format("sync(y, z)"), LOOP.format("sync(y, z) fifo<10>(x, q) syncdrain(y, q)")),
     "approval": (
         f"(in, ok, out) {{ {QUEUE} sync(y, out) syncdrain(y, ok) }}",
         f"(in, ok, out) {{ {QUEUE} sync(y, out) syncdrain(x, ok) }}",

@@ -9,8 +9,10 @@ An approval that moved from a queue's exit to its entrance let them pass unappro
 
 **Fix.** `Joins` counts, for each holder, the branches that fork off before it and are waited for behind it. A change that adds one is refused while the holder has items. A drain that waits for another stream counts as a [side check](moved-check-skips-holder.md).
 
-**What is left out.** Within a loop of items everything is upstream of everything, so no holder there is seen to lie between a fork and a join.
+**In a loop.** That first fix left loops out, since there everything is upstream of everything (`--shape loop`, found by reading). Cutting each loop where items enter it was set aside: it misses a branch that
+runs over the cut. `Laps` instead measures how far round a holder's items go to each input of a join. If the distances differ, the holder may be in a branch, and they must stay as they are. Syncs do not count.
+So a stage that is added to a loop with a join is refused too while the loop has items, although it may be harmless.
 
 **Cost.** Such a change needs the items taken first.
 
-**Tests.** `InheritanceTest.heldItemsGetNoJoin…`, `butOneWithAnotherStreamOrWithThemselves` and `anApprovalDoesNotMoveAcrossHeldItems`.
+**Tests.** `InheritanceTest.heldItemsGetNoJoin…`, `norInALoop`, `butOneWithAnotherStreamOrWithThemselves` and `anApprovalDoesNotMoveAcrossHeldItems`.

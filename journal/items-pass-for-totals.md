@@ -21,7 +21,7 @@ A refusal for both sides of a register now names its way on.
 **Cost.** The rule that computes a total now counts as its way in. So after an edit of a `readwrite`'s expression, an edit behind it needs a port with a new name, as after an edit before it.
 Without that, a factor could move from that rule to the way out.
 
-**What is left out.** Expressions are not looked into, beyond which arguments they name. So a register that is computed from itself is a total even if it is a list of items, and a new port gets it as it is.
-And a threshold that in truth judges only the held value, though it names the new one too, counts for the way in.
+**What is left out.** Expressions are not looked into, beyond which arguments they name. So a register that is computed from itself is a total even if it is a list of items, which [its value shows](list-total-reaches-new-port.md).
+A threshold that in truth judges only the held value, though it names the new one too, counts for the way in.
 
 **Tests.** In `InheritanceTest`: `anItemThatPassesACountOrTakesACreditIsNoTotal`, `nothingMovesAcrossAnyCellOfAChannel`, `aThresholdAgainstTheLastItemMayBeEdited` and `aCountBesideAVariableDoesNotKeepItsPastAlive`.

@@ -12,7 +12,7 @@
 **Fix.** `SideChecks` labels each step of a route with the checks that branch off there, on the way in and on the way out. `CellRules` splits a channel's rules into what they do to an item as they store it and as they give it.
 Cells that hold a state or a running total are left out, since nothing could empty them for the change.
 
-**What is left out.** An expression that leads only to another reader can also fail on an item, and so stop it. It does not count: every new subscriber with a filter would then change the way into all the others' buffers.
+An expression that leads only to another reader has [its own rule](moved-expression-skips-holder.md).
 
 **Cost.** A change that edits both sides in these ways is refused until the item is taken.
 

@@ -9,12 +9,9 @@ import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Fragment.Atom;
-import dev.tidelock.model.Guard;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Primitive;
-import dev.tidelock.model.Rule.Assignment;
-import dev.tidelock.model.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -108,7 +105,7 @@ final class Assembler {
                 regionsWithStoredItems.set(draft.region);
             }
         }
-        if (hasExpression(channel.primitive())) {
+        if (Terms.canFail(channel.primitive())) {
             regionsWithExpressions.set(draft.region);
         }
         draft.atoms.add(new Atom(
@@ -217,27 +214,6 @@ final class Assembler {
                         List.copyOf(buffersByShard.getOrDefault(shard.getKey(), List.of())),
                         List.copyOf(savingPorts.getOrDefault(shard.getKey(), List.of()))))
                 .toList();
-    }
-
-    private static boolean hasExpression(Primitive primitive) {
-        return switch (primitive) {
-            case Primitive.Filter _, Primitive.Transformer _ -> true;
-            case Primitive.Rules rules ->
-                rules.rules().stream()
-                        .flatMap(rule -> Stream.concat(
-                                rule.guards().stream().flatMap(Assembler::terms),
-                                Stream.concat(rule.outputs().stream(), rule.updates().stream())
-                                        .map(Assignment::term)))
-                        .anyMatch(Term.Cel.class::isInstance);
-            default -> false;
-        };
-    }
-
-    private static Stream<Term> terms(Guard guard) {
-        return switch (guard) {
-            case Guard.Equal equal -> Stream.of(equal.left(), equal.right());
-            case Guard.Not not -> not.guards().stream().flatMap(Assembler::terms);
-        };
     }
 
     private Draft draft(int region, int shard) {

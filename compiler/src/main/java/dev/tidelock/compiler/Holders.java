@@ -245,6 +245,7 @@ final class Holders {
             treatments.addJoin(vertex);
         }
         spouts.set(vertex, channel.inputs().isEmpty());
+        int firstCell = found.size();
         if (primitive instanceof Primitive.Rules rules) {
             prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));
             Moves moves = new Moves(rules);
@@ -265,6 +266,16 @@ final class Holders {
                 cells.add(holder);
             }
             values.addRules(vertex, channel, moves, cells);
+        }
+        if (Terms.canFail(primitive)) {
+            treatments.addFallible(
+                    vertex,
+                    firstCell == found.size()
+                            ? graph.label(vertex)
+                            : found.subList(firstCell, found.size()).stream()
+                                    .mapToLong(cell ->
+                                            Objects.requireNonNull(cell.rules()).storing())
+                                    .sum());
         }
     }
 
@@ -291,6 +302,7 @@ final class Holders {
         Surroundings surroundings = new Surroundings(
                 graph, List.copyOf(ports.keySet()), vertex -> graph.label(vertex) + tokens.position(vertex));
         Treatments.Routes routes = treatments.trace(ways, gates, joins);
+        Hurdles hurdles = treatments.hurdles(ways, vertex -> puts[vertex].hasCommon());
         for (Found each : found) {
             int vertex = each.vertex();
             Holder holder = each.holder();
@@ -306,6 +318,7 @@ final class Holders {
                     ways.past(vertex, Direction.DOWN, shapes),
                     surroundings.of(vertex),
                     routes.of(vertex, each.rules()),
+                    totals.has(holder) ? Hurdles.Course.NONE : hurdles.of(vertex),
                     totals.has(holder),
                     tokens.places(vertex),
                     Wiring.isMain(holder.name()) ? holder.name() : "",

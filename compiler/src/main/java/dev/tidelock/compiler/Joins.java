@@ -1,5 +1,10 @@
 package dev.tidelock.compiler;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import dev.tidelock.compiler.FlowGraph.Direction;
 import dev.tidelock.compiler.FlowGraph.Edge;
 import dev.tidelock.model.Primitive;
@@ -7,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds the holders that lie between a fork and a channel that waits for both its branches. What they hold is counted
@@ -17,10 +24,13 @@ final class Joins {
      * For how many other branches a holder's items must have a partner, and for how many a credit.
      *
      * @param avoided how many joins of the same stream it is not in a branch of
+     * @param lags for a holder in a loop, its {@link Laps place} against each join whose branch it may be in
      */
-    record Debts(int partners, int credits, int avoided) {
+    record Debts(int partners, int credits, int avoided, Multiset<Long> lags) {
         boolean exceed(Debts other) {
-            return partners > other.partners || credits > other.credits;
+            return partners > other.partners
+                    || credits > other.credits
+                    || !Multisets.containsOccurrences(other.lags, lags);
         }
 
         /** Whether the heir is no longer in a branch of a join that may still be there, and still count its items. */
@@ -35,6 +45,7 @@ final class Joins {
     private final int[] partners;
     private final int[] credits;
     private final int[] avoided;
+    private final ListMultimap<Integer, Long> lags = ArrayListMultimap.create();
 
     /** For each join, the holders of each of its branches. */
     private final List<List<int[]>> meetings = new ArrayList<>();
@@ -49,15 +60,19 @@ final class Joins {
         PortSet[] above = ways.ports(
                 Direction.UP,
                 vertex -> holders.get(vertex) ? PortSet.of(Integer.toString(vertex), true) : PortSet.NONE);
+        Laps laps = new Laps(graph, ways, holders);
         joins.stream().forEach(join -> {
             List<Integer> inputs = inputs(join);
+            Map<Integer, Long> lagging = laps.lags(inputs);
+            lagging.forEach(lags::put);
             // Most joins are guards, whose inputs come through the same holders.
-            if (inputs.stream()
-                            .mapToLong(input -> above[input].digest)
-                            .distinct()
-                            .count()
-                    > 1) {
-                weigh(inputs);
+            if (!lagging.isEmpty()
+                    || inputs.stream()
+                                    .mapToLong(input -> above[input].digest)
+                                    .distinct()
+                                    .count()
+                            > 1) {
+                weigh(inputs, lagging.keySet());
             }
         });
     }
@@ -72,7 +87,8 @@ final class Joins {
     }
 
     Debts of(int holder) {
-        return new Debts(partners[holder], credits[holder], avoided[holder]);
+        return new Debts(
+                partners[holder], credits[holder], avoided[holder], ImmutableMultiset.copyOf(lags.get(holder)));
     }
 
     /** The holders that lie in another branch of some join than one of the chosen. */
@@ -109,7 +125,7 @@ final class Joins {
         return graph.edges(join, Direction.UP).stream().map(Edge::to).toList();
     }
 
-    private void weigh(List<Integer> inputs) {
+    private void weigh(List<Integer> inputs, Set<Integer> lagging) {
         BitSet once = new BitSet();
         BitSet shared = new BitSet();
         List<BitSet> branches = new ArrayList<>();
@@ -127,7 +143,16 @@ final class Joins {
             branch.and(holders);
         }
         meetings.add(branches.stream().map(branch -> branch.stream().toArray()).toList());
+        if (!lagging.isEmpty()) {
+            // Any holder of the loop may have the partners of any other, and of those in the branches outside it.
+            BitSet involved = new BitSet();
+            lagging.forEach(involved::set);
+            branches.forEach(involved::or);
+            meetings.add(
+                    involved.stream().mapToObj(holder -> new int[] {holder}).toList());
+        }
         branches.forEach(forked::andNot);
+        lagging.forEach(forked::clear);
         forked.stream().forEach(vertex -> avoided[vertex]++);
         int direct = (int) branches.stream().filter(BitSet::isEmpty).count();
         for (BitSet branch : branches) {

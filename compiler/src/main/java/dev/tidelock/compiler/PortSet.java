@@ -91,6 +91,10 @@ final class PortSet {
         return Arrays.stream(common).filter(port -> Arrays.binarySearch(other.common, port) < 0);
     }
 
+    PortSet minus(PortSet other) {
+        return new PortSet(without(other).toArray(), hasStranger);
+    }
+
     /** Whether the sets have a port in common, or may have, given which digests stand for a single port. */
     boolean mayMeet(PortSet other, LongPredicate single) {
         return without(other).count() < common.length

@@ -14,6 +14,7 @@ import java.util.List;
  * @param wayOutShape {@code wayOut} without the names of ports
  * @param surroundings digests of what is around it in any direction, the widest view first
  * @param treatment the expressions that its items have passed, and will
+ * @param course all the expressions that could fail on its items
  * @param total whether it holds only {@link Totals}, or what is made of them
  * @param places where it is in a circuit of tokens, in each of {@link Circuits#VIEWS}; empty if no token comes to it
  * @param mainName its name if that has only nodes of the main component, and otherwise empty
@@ -31,6 +32,7 @@ record Profile(
         long wayOutShape,
         List<Long> surroundings,
         Treatment treatment,
+        Hurdles.Course course,
         boolean total,
         List<Long> places,
         String mainName,

@@ -57,6 +57,7 @@ public final class Succession {
      * @param sameWayIn whether an item that was put to the old connector could have come to the heir as it is, and its partners to theirs
      * @param sameWayOut whether the heir's items pass the same expressions to the same readers
      * @param sameTotal whether it is a running total, and only ports that come or go change the way out
+     * @param newPort whether the heir serves a port that the old connector lacks
      * @param sameStart whether the heir starts with the same contents
      */
     public record Match(
@@ -68,9 +69,10 @@ public final class Succession {
             boolean sameWayIn,
             boolean sameWayOut,
             boolean sameTotal,
+            boolean newPort,
             boolean sameStart) {
         private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
-            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, false, true);
+            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, false, false, true);
         }
     }
 
@@ -112,9 +114,11 @@ public final class Succession {
                     heir == null ? null : objection(profile, heir),
                     heir != null
                             && profile.treatment().sameWayIn(heir.treatment())
+                            && !profile.course().growsIn(heir.course())
                             && !withOldPartners.contains(profile.holder()),
                     heir != null && profile.treatment().sameWayOut(heir.treatment()),
                     heir != null && profile.sameTotalIn(heir),
+                    heir != null && heir.takes().hasStranger,
                     heir != null && profile.tokens() == heir.tokens()));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
@@ -214,6 +218,9 @@ public final class Succession {
                 && !profile.treatment().sameWayOut(heir.treatment())
                 && !profile.sameTotalIn(heir)) {
             return "the way from it changes, and so does the way to the partners that its items wait for";
+        }
+        if (profile.course().isShortOf(heir.course()) && !profile.treatment().sameWayOut(heir.treatment())) {
+            return "the way from it changes, and its items have not met a new expression beside the way to it";
         }
         if (old.bypasses(profile, heir)) {
             return "would gain a reader that may have had the same items already";

@@ -1,6 +1,8 @@
 package dev.tidelock.compiler;
 
 import dev.tidelock.model.Guard;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule.Assignment;
 import dev.tidelock.model.Term;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -8,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the inputs and cells whose values a term or guard reads. */
+/** Looks into terms and guards: for the inputs and cells that they read, and for expressions. */
 final class Terms {
     private Terms() {}
 
@@ -33,6 +35,28 @@ final class Terms {
 
     static Set<Term> union(Stream<Set<Term>> sets) {
         return sets.flatMap(Set::stream).collect(Collectors.toSet());
+    }
+
+    /** Whether the channel has an expression. */
+    static boolean canFail(Primitive primitive) {
+        return switch (primitive) {
+            case Primitive.Filter _, Primitive.Transformer _ -> true;
+            case Primitive.Rules rules ->
+                rules.rules().stream()
+                        .flatMap(rule -> Stream.concat(
+                                rule.guards().stream().flatMap(Terms::terms),
+                                Stream.concat(rule.outputs().stream(), rule.updates().stream())
+                                        .map(Assignment::term)))
+                        .anyMatch(Term.Cel.class::isInstance);
+            default -> false;
+        };
+    }
+
+    private static Stream<Term> terms(Guard guard) {
+        return switch (guard) {
+            case Guard.Equal equal -> Stream.of(equal.left(), equal.right());
+            case Guard.Not not -> not.guards().stream().flatMap(Terms::terms);
+        };
     }
 
     private static boolean names(String expression, String variable) {

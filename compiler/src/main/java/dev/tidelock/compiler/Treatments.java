@@ -32,6 +32,9 @@ final class Treatments {
     /** The region of each channel that judges or rewrites items. */
     private final Map<Integer, Integer> expressions = new HashMap<>();
 
+    /** A label for each channel with an expression, which for one with cells is that of the ways into them. */
+    private final Map<Integer, Long> fallible = new HashMap<>();
+
     /** Both maps are by vertex. The first has names only for the ports that the other connector has too. */
     Treatments(Wiring wiring, FlowGraph graph, Map<Integer, PortSet> ports, Map<Integer, PortSet> namedPorts) {
         this.wiring = wiring;
@@ -44,6 +47,10 @@ final class Treatments {
         expressions.put(vertex, wiring.region(channel));
     }
 
+    void addFallible(int vertex, long label) {
+        fallible.put(vertex, label);
+    }
+
     void addJoin(int vertex) {
         joins.set(vertex);
     }
@@ -54,6 +61,11 @@ final class Treatments {
 
     Joins joins(Ways ways) {
         return new Joins(graph, ways, holders, joins);
+    }
+
+    /** @param fed whether items of both connectors can get to a vertex */
+    Hurdles hurdles(Ways ways, IntPredicate fed) {
+        return new Hurdles(graph, ways, holders, fallible, fed);
     }
 
     /** An expression on the way to a drain can decide whether an item enters any buffer that its region writes. */

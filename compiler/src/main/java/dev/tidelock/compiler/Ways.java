@@ -125,7 +125,11 @@ final class Ways {
 
     /** Of such digests, the part that leaves out the vertex's own label, unless a loop leads back to it. */
     long past(int vertex, Direction direction, long[] digests) {
-        return components.get(componentOf[vertex]).length > 1 ? digests[vertex] : beyond(vertex, direction, digests);
+        return isInLoop(vertex) ? digests[vertex] : beyond(vertex, direction, digests);
+    }
+
+    boolean isInLoop(int vertex) {
+        return components.get(componentOf[vertex]).length > 1;
     }
 
     private long beyond(int vertex, Direction direction, long[] digests) {

@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
 
 /**
  * How much one port, buffer or cell holds.
@@ -11,5 +12,10 @@ import dev.tidelock.model.End;
  * @param bytes about what it takes of the heap, if it shares no value with another
  * @param front for a buffer, the number of its oldest item, which is negative if the deployment began with it; for a
  *     cell, a fingerprint of its content, which is 0 only if it is empty
+ * @param figure whether a cell's content, or a buffer's oldest item, is known to be a {@link Value#isFigure figure}
  */
-public record Stock(End.Kind kind, String name, long items, long bytes, long front) {}
+public record Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure) {
+    public Stock(End.Kind kind, String name, long items, long bytes, long front) {
+        this(kind, name, items, bytes, front, false);
+    }
+}

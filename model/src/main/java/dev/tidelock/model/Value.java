@@ -26,6 +26,9 @@ public final class Value {
 
     private static final int PIECE_BYTES = 120 << 10;
 
+    /** More than any number that an expression gives. */
+    private static final int MOST_FIGURE_BYTES = 64;
+
     private record Stowed(Supplier<ByteString> source) {}
 
     /** The bytes, or a {@link Stowed}. A thread that still sees the former is none the worse. */
@@ -79,6 +82,12 @@ public final class Value {
 
     public boolean opaque() {
         return opaque;
+    }
+
+    /** Whether it is a number, a truth value or null, and so cannot have other values inside it. */
+    public boolean isFigure() {
+        return size <= MOST_FIGURE_BYTES
+                && "\"[{".indexOf(toString().stripLeading().charAt(0)) < 0;
     }
 
     public int size() {

@@ -56,6 +56,10 @@ final class Pasts {
         }
         boolean came = cameOtherwise.contains(match.before());
         boolean returns = wentElsewhere.contains(match.before()) && feedingFormerReaders.contains(match.heir());
+        if (match.sameTotal() && match.newPort() && (came || !match.sameWayIn()) && mayContainItems(match.before())) {
+            return "would give a new port a total that may contain items from before a change of the way to it"
+                    + wayOn(match.before(), REPLACE);
+        }
         // A port that left a total must not come back by another way, which would be an edit in two changes.
         if (match.sameTotal() && !(came && returns)) {
             return null;
@@ -73,9 +77,15 @@ final class Pasts {
     /** For what taking does not empty. */
     private String wayOn(Holder holder, String forRegister) {
         if (totals.contains(holder)) {
-            return ": a running total cannot be emptied, so give the new way a take port with a new name";
+            return ": a running total cannot be emptied, so give the new way a take port with a new name"
+                    + (mayContainItems(holder) ? ", and a total of its own" : "");
         }
         return holder.register() ? ": " + forRegister : "";
+    }
+
+    /** A list, a record or a text that grows from item to item may have them as they came. */
+    private boolean mayContainItems(Holder total) {
+        return stocks.apply(total).stream().anyMatch(stock -> stock.items() > 0 && !stock.figure());
     }
 
     /**

@@ -16,6 +16,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Value;
 import dev.tidelock.treo.Treo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -152,7 +153,13 @@ final class Bequest {
         } else if (count > 0 && inherited.contains(items.getFirst())) {
             front = -1;
         }
-        return new Stock(end.kind(), end.name(), count, count << 20, front);
+        return new Stock(
+                end.kind(),
+                end.name(),
+                count,
+                count << 20,
+                front,
+                count > 0 && Value.json(items.getFirst()).isFigure());
     }
 
     private static List<End> ends(Part part) {

@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
@@ -220,26 +219,79 @@ class InheritanceTest {
         }
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** The window is new, or its fork or its join moves. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            in, out, a | sync(in, x) fifo<9>(x, y) sync(y, out) transformer<"value.tonnes">(y, a) \
-            | in, out, b | sync(in, x) fifo<9>(x, y) sync(y, out) transformer<"value.tonnes">(x, b)
-            in, out, again | sync(in, x) fifo<9>(x, y) xrouter(y, out, r) syncdrain(r, again) fifo<9>(r, x) \
-            | in, out, again | sync(in, x) fifo<9>(x, y) xrouter(y, out, r) syncdrain(r, again) fifo<9>(r, x) \
-            fifofull<0>(y, c) fifofull<0>(c, k) syncdrain(k, x)
-            in, out | sync(in, x) readwrite<"[a, b]">(y, x) sync(y, out) \
-            | in, out, log | filter<"value > 0">(in, x) readwrite<"[a, b]">(y, x) sync(y, out) sync(y, log)
+            ''                                                | fifofull<0>(y, c) fifofull<0>(c, k) syncdrain(k, x)
+            ''                                                | fifo<9>(x, q) syncdrain(y, q)
+            fifo<9>(x, q) syncdrain(y, q)                     | fifo<9>(y, q) syncdrain(y, q)
+            fifo<9>(y, q) syncdrain(y, q)                     | fifo<9>(x, q) syncdrain(y, q)
+            fifofull<0>(y, c) fifofull<0>(c, k) syncdrain(k, x) | fifofull<0>(y, c) fifofull<0>(c, k) syncdrain(k, y)
             """)
-    void theBlindSpotsOfAChange(String ports, String channels, String newPorts, String newChannels) {
-        Definition before = Bequest.define("main(" + ports + ") { " + channels + " }");
-        Definition after = Bequest.define("main(" + newPorts + ") { " + newChannels + " }");
-        Function<String, List<String>> held =
-                name -> name.equals("x->y") || name.contains("$") ? List.of(name) : List.of();
+    void norInALoop(String join, String newJoin) {
+        String row = "main(in, out, again) { sync(in, x) fifo<9>(x, y) xrouter(y, out, r) syncdrain(r, again) %s %s }";
+        for (String back : List.of("fifo<9>(r, x)", "sync(r, x)")) {
+            Definition before = Bequest.define(row.formatted(back, join));
 
-        Bequest change = new Bequest(before, held, after);
+            assertRefused(new Bequest(before, atX("1"), Bequest.define(row.formatted(back, newJoin))), "join");
+            for (String harmless : List.of(
+                    row.formatted(back, ""),
+                    row.formatted(back, join).replace("fifo<9>", "fifo<20>"),
+                    row.formatted(back, join).replace("sync(in, x)", "filter<\"value > 0\">(in, x)"),
+                    row.formatted(back, join).replace("xrouter(y,", "sync(y, z) xrouter(z,"))) {
+                assertThat(new Bequest(before, atX("1"), Bequest.define(harmless)).places())
+                        .as(harmless)
+                        .hasSize(1);
+            }
+        }
+    }
 
-        assertThatThrownBy(() -> assertThat(change.contents).isEmpty()).isInstanceOf(AssertionError.class);
+    /** It would stop the item for all its readers. */
+    @ParameterizedTest
+    @ValueSource(strings = {"fifo<9>(x, y)", "variable(x, y)"})
+    void anExpressionThatCanFailDoesNotMoveAcrossItemsOnItsWayToAnotherReader(String holder) {
+        String row = "main(in, out%s) { sync(in, x) " + holder + " sync(y, out) %s }";
+        String behind = "transformer<\"value.tonnes\">(y, a) ";
+        String beside = "filter<\"value.tonnes > 9\">(x, b) ";
+        Definition before = Bequest.define(row.formatted(", a", behind));
+        Definition both = Bequest.define(row.formatted(", a, b", behind + beside));
+        Definition neither = Bequest.define(row.formatted("", ""));
+        Definition after = Bequest.define(row.formatted(", b", beside));
+
+        assertRefused(new Bequest(before, atX("1"), after), "new expression beside");
+        Bequest first = new Bequest(before, atX("1"), both);
+        assertRefused(first.then(atX("1"), after), "from before a change");
+        assertThat(first.then(atX("2"), after).places()).hasSize(1);
+        assertThat(new Bequest(before, atX("1"), neither).then(atX("1"), after).places())
+                .hasSize(1);
+        assertThat(new Bequest(both, atX("1"), neither).places()).hasSize(1);
+    }
+
+    @Test
+    void oneThatIsBothBesideAndBehindABufferMayBeEdited() {
+        String row = "main(in, out) { xrouter(in, x, y) fifo<9>(x, y) transformer<\"value * %d\">(y, out) }";
+
+        assertThat(Bequest.of(row.formatted(1), row.formatted(2), "x->y").places())
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[1, 2]", "{\"last\": 2}", "\"1 2\""})
+    void aTotalThatMayContainOldItemsReachesNoNewPort(String total) {
+        String row = "main(in, out%s) { filter<\"value > %d\">(in, x) readwrite<\"a + b\">(y, x) sync(y, out) %s }";
+        Function<String, List<String>> held = name -> name.endsWith("$m") ? List.of(total) : List.of();
+        Definition before = Bequest.define(row.formatted("", 0, ""));
+        Definition edited = Bequest.define(row.formatted("", 1, ""));
+        Definition logged = Bequest.define(row.formatted(", log", 1, "sync(y, log)"));
+        Bequest first = new Bequest(before, held, edited);
+
+        assertRefused(new Bequest(before, held, logged), "a total of its own");
+        assertRefused(first.then(held, logged), "a total of its own");
+        assertThat(first.then(held, Bequest.define(row.formatted(", log", 1, "readwrite<\"a + b\">(log, x)")))
+                        .places())
+                .containsOnly(entry(total, "x->y:$m"));
+        assertThat(new Bequest(edited, held, logged).places()).hasSize(1);
+        assertThat(new Bequest(logged, held, before).places()).hasSize(1);
     }
 
     @Test

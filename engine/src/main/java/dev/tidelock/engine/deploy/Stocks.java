@@ -37,7 +37,13 @@ public final class Stocks {
                     ? stored.remembersClients()
                     : end.kind() != End.Kind.PUSH && part.stage() != Stage.DISCARDED;
             if (counted) {
-                stocks.add(new Stock(end.kind(), end.name(), stored.undelivered(), heapBytes(stored), front(stored)));
+                stocks.add(new Stock(
+                        end.kind(),
+                        end.name(),
+                        stored.undelivered(),
+                        heapBytes(stored),
+                        front(stored),
+                        isFigure(stored)));
             }
         }
         part.orphans()
@@ -133,6 +139,12 @@ public final class Stocks {
     private static long front(EndStore stored) {
         Value content = stored.content();
         return content == null ? stored.items().start() : content.fingerprint();
+    }
+
+    private static boolean isFigure(EndStore stored) {
+        Items items = stored.items();
+        Value first = items.size() > 0 ? items.at(items.start()) : stored.content();
+        return first != null && first.isFigure();
     }
 
     private static long heapBytes(EndStore stored) {

@@ -1,0 +1,17 @@
+# An expression for another reader moved across a held item
+
+**Found by** the developer of [the fix for side checks](moved-check-skips-holder.md), who left it out (`faults/moved_expression_skips_holder.py`).
+
+**How it showed.** A queue held an item without `tonnes`. Behind it, a transformer for a second reader read that field, so the item was due for `dead-letter`. A change moved the transformer in front of the queue,
+where it would have refused the put. The first reader got the item.
+
+**Cause.** An expression that fails stops its whole step. But only those whose result is drained, dropped or joined counted for the way into a holder.
+
+**Fix.** `Hurdles` collects every expression in the steps that bring an item to a holder. If a change adds one, the held items count as having come another way, so the way out must stay until they have left.
+Removing one changes nothing, and running totals are exempt, since they never leave.
+
+**Set aside.** Counting only an expression that had been behind the holder. It refuses less, but a reworded one would pass.
+
+**Cost.** One change can no longer add a subscriber with a filter and edit what is behind its neighbour's full buffer. Edit behind the buffer first, or take the items.
+
+**Tests.** `InheritanceTest.anExpressionThatCanFailDoesNotMoveAcrossItemsOnItsWayToAnotherReader` and `oneThatIsBothBesideAndBehindABufferMayBeEdited`.
