@@ -20,6 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,35 @@ class DeployTest {
             assertThat(cluster.admin().undeploy(new Undeploy("counted", true)).dropped())
                     .isEqualTo(1);
         }
+    }
+
+    @Test
+    void butAnotherCallHasDroppedNothing() {
+        ToLongFunction<String> force = id -> cluster.admin()
+                .during(AdminCall.of(id, System.nanoTime()))
+                .undeploy(new Undeploy("stale", true))
+                .dropped();
+        deployWithAnItem("stale");
+        assertThat(Stream.of("first", "first", "second", "").mapToLong(force)).containsExactly(1L, 1L, 0L, 0L);
+
+        deployWithAnItem("stale");
+        assertThat(Stream.of("", "third").mapToLong(force)).containsExactly(1L, 0L);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void norHasAnotherWithoutAnId() {
+        deployWithAnItem("unnamed");
+        cluster.admin().undeploy(new Undeploy("unnamed", true));
+
+        long again = cluster.admin().undeploy(new Undeploy("unnamed", true)).dropped();
+
+        assertThatThrownBy(() -> assertThat(again).isZero()).isInstanceOf(AssertionError.class);
+    }
+
+    private static void deployWithAnItem(String name) {
+        cluster.deploy(name, "main(in, out) { fifo<8>(in, out) }");
+        assertThat(new TestClient(cluster, name, "in").put(1)).isEqualTo(TestClient.COMPLETED);
     }
 
     @Test

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param other while freezing, the layout to come; in later stages, the one before
  * @param move the one that is under way
  * @param dropped how many items a forced undeploy drops, from when it has counted them
+ * @param toldTo the series of calls that was answered with that count, once one was
  */
 public record Deployment(
         String name,
@@ -26,7 +27,8 @@ public record Deployment(
         Layout layout,
         @Nullable Layout other,
         @Nullable Move move,
-        long dropped) {
+        long dropped,
+        @Nullable String toldTo) {
     /** Of one part, between two shards. */
     public record Move(int from, int to) {}
 
@@ -35,7 +37,7 @@ public record Deployment(
     }
 
     public Deployment(String name, Stage stage, Layout layout, @Nullable Layout other, @Nullable Move move) {
-        this(name, stage, layout, other, move, 0);
+        this(name, stage, layout, other, move, 0, null);
     }
 
     /** What is being done to the connector's parts. */
@@ -102,6 +104,10 @@ public record Deployment(
     }
 
     public Deployment at(Stage next) {
-        return new Deployment(name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped);
+        return new Deployment(name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null);
+    }
+
+    public Deployment withToldTo(String series) {
+        return new Deployment(name, stage, layout, other, move, dropped, series);
     }
 }

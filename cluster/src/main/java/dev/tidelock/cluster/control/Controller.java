@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.MemberConfig;
@@ -91,6 +92,10 @@ public final class Controller implements Copy.CatalogDuty {
             Balancing balancing,
             ExecutorService threads) {}
 
+    private interface Change<Q, R> {
+        R make(Term term, Q request, String callId);
+    }
+
     private final MemberConfig config;
     private final CatalogView view;
     private final Calls calls;
@@ -120,25 +125,25 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 DEPLOY,
                 checked -> Subject.connector(checked.request().name()),
-                (term, checked) -> Commons.OF_PROCESS.work(
+                (term, checked, _) -> Commons.OF_PROCESS.work(
                         Footprint.toPlan(checked.request().connector()),
                         () -> term.deployer().deploy(checked.request(), checked.digest())));
         serveChange(
                 UNDEPLOY,
                 request -> Subject.connector(request.name()),
-                (term, request) -> term.deployer().undeploy(request));
+                (term, request, id) -> term.deployer().undeploy(request, AdminCall.series(id)));
         serveChange(
                 DRAIN,
                 request -> Subject.server(request.server()),
-                (term, request) -> term.departures().drain(request));
+                (term, request, _) -> term.departures().drain(request));
         serveChange(
                 REMOVE,
                 request -> Subject.server(request.server()),
-                (term, request) -> term.departures().remove(request));
+                (term, request, _) -> term.departures().remove(request));
         serveChange(
                 MOVE,
                 request -> Subject.connector(request.connector()),
-                (term, request) -> term.moves().answer(request));
+                (term, request, _) -> term.moves().answer(request));
         serve(CONFIRM, (term, version) -> {
             term.writer().confirm();
             return view.deltaSince(version);
@@ -148,7 +153,7 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 BALANCE,
                 request -> request.on() == null ? null : Subject.BALANCER,
-                (term, request) -> term.balancing().set(request));
+                (term, request, _) -> term.balancing().set(request));
         serve(FORCED, (term, force) -> {
             term.writer().update(edit -> {
                 Shard shard = edit.base().shards().get(force.shard());
@@ -172,11 +177,11 @@ public final class Controller implements Copy.CatalogDuty {
 
     /** A request without a subject only asks. */
     private <Q, R> void serveChange(
-            Method<Q, R> method, Function<Q, @Nullable Subject> subjects, BiFunction<Term, Q, R> handler) {
+            Method<Q, R> method, Function<Q, @Nullable Subject> subjects, Change<Q, R> handler) {
         BiFunction<Term, Changes.Copy, R> change = (term, copy) -> {
             Q request = Codec.read(copy.request(), method.request());
             Subject subject = subjects.apply(request);
-            Supplier<R> work = () -> answer(method, () -> handler.apply(term, request));
+            Supplier<R> work = () -> answer(method, () -> handler.make(term, request, copy.id()));
             return subject == null
                     ? work.get()
                     : method.reply().cast(term.changes().answer(copy, subject, work));

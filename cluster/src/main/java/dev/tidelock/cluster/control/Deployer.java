@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import com.google.common.util.concurrent.Striped;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Port;
@@ -18,6 +19,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
@@ -97,7 +99,8 @@ final class Deployer {
         });
     }
 
-    Undeploy.Reply undeploy(Undeploy request) {
+    /** @param series see {@link AdminCall#series} */
+    Undeploy.Reply undeploy(Undeploy request, String series) {
         String name = request.name();
         if (request.force()) {
             // An install that cannot end would otherwise hold the name for ever.
@@ -115,7 +118,7 @@ final class Deployer {
             // A repeat, after a lost answer, finds it stopped.
             Deployment known = writer.committed().deployments().get(name);
             if (known != null && known.stage() == Stage.STOPPED) {
-                return new Undeploy.Reply(name, request.force() ? known.dropped() : 0);
+                return new Undeploy.Reply(name, request.force() ? tellDropped(known, series) : 0);
             }
             Deployment running = writer.committed().requireDeployed(name);
             List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
@@ -129,8 +132,21 @@ final class Deployer {
             writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
             long dropped = rollouts.finish(name);
             LOG.info("Undeployed {}, dropping {} items", name, dropped);
-            return new Undeploy.Reply(name, dropped);
+            return new Undeploy.Reply(
+                    name,
+                    tellDropped(Objects.requireNonNull(writer.committed().deployments().get(name)), series));
         });
+    }
+
+    /** The count is news to the first call that is answered after the loss, and to its repeats. Others dropped nothing. */
+    private long tellDropped(Deployment stopped, String series) {
+        if (stopped.toldTo() != null) {
+            return stopped.toldTo().equals(series) ? stopped.dropped() : 0;
+        }
+        if (stopped.dropped() > 0) {
+            writer.update(edit -> edit.put(stopped.withToldTo(series)));
+        }
+        return stopped.dropped();
     }
 
     private boolean isLost(Layout layout) {

@@ -249,7 +249,7 @@ final class Rollout {
                 .mapToLong(Stock::items)
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
-        return new Deployment(name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null, null, dropped);
+        return new Deployment(name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null, null, dropped, null);
     }
 
     private void conclude(Layout layout) {

@@ -93,7 +93,7 @@ public final class AdminApi implements AutoCloseable {
             if (id.length() > ID_LENGTH) {
                 throw Failure.BAD_REQUEST.because("a call's id has at most " + ID_LENGTH + " characters");
             }
-            var call = new AdminCall(id.isEmpty() ? UUID.randomUUID().toString() : id, receipt.arrivedNanos());
+            var call = AdminCall.of(id, receipt.arrivedNanos());
             Method<?> method = methods.get(name);
             if (method == null) {
                 throw Failure.NOT_FOUND.because(
