@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A Java future's handler that waits for `allOf` of later futures of its own session goes on, or gets an error. It
-does not hang. With --wait direct it joins the later future itself."""
+does not hang. With --wait direct it joins the later future itself. `--deny` runs it on a JVM that denies
+`sun.misc.Unsafe`."""
 
 from cluster import QUEUE, Cluster, Verdict, options, run
 from services import command, finish_or_none, hear, start
@@ -16,10 +17,11 @@ SERVICE = """
 
 
 def case() -> Verdict:
-    args = options(wait=("allOf", "direct"))
+    args = options(wait=("allOf", "direct"), deny=False)
     with Cluster(1) as c:
         c.deploy("q", QUEUE)
-        service = start(c, command(c, "java", SERVICE), args.wait)
+        java, *words = command(c, "java", SERVICE)
+        service = start(c, [java, *["--sun-misc-unsafe-memory-access=deny"] * args.deny, *words], args.wait)
         hear(service)
         c.put("q/in", "w", 1, 1).check()
         c.put("q/in", "w", 2, 2).check()

@@ -1,10 +1,14 @@
 package dev.tidelock.client;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +30,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A future is not told of a wait for a combination, as from {@code allOf}. So while answers queue behind handlers that
  * all wait for futures, it {@linkplain Waiters looks} for the first that the latest handler's wait depends on.
- * Any other handler, of this session or another, may just be waiting for that one to end.
+ * Any other handler, of this session or another, may just be waiting for that one to end. Its wait counts only if that one
+ * waits for it in turn.
  */
 final class Completions {
-    /** The threads that are running handlers, of any session. */
-    private static final Set<Thread> IN_HANDLERS = ConcurrentHashMap.newKeySet();
+    /** The threads that are running handlers, of any session, and the answers whose handlers those are. */
+    private static final Map<Thread, Answer> IN_HANDLERS = new ConcurrentHashMap<>();
 
     private static final long FIRST_LOOK_MILLIS = 2;
     private static final long RAREST_LOOK_MILLIS = 100;
@@ -72,10 +78,22 @@ final class Completions {
     private void tellNext() {
         Answer next;
         synchronized (this) {
+            // A handler that ran out of turn may outlast the one that waited for its answer.
+            while (!handlers.isEmpty()) {
+                awaitHandler();
+            }
             next = due.poll();
         }
         if (next != null) {
             next.tellNow();
+        }
+    }
+
+    private void awaitHandler() {
+        try {
+            wait();
+        } catch (InterruptedException e) {
+            // An earlier handler has left the flag set on this thread of the pool.
         }
     }
 
@@ -102,10 +120,10 @@ final class Completions {
         if (latest == null || !waitsForFuture(latest) || !handlers.stream().allMatch(Completions::waitsForFuture)) {
             return null;
         }
-        Waiters waiters = new Waiters(latest::equals);
+        Waiters waiters = new Waiters(latest, Completions::heldUpBy);
         for (Iterator<Answer> answers = due.iterator(); answers.hasNext(); ) {
             Answer answer = answers.next();
-            if (waiters.anyWaitsFor(answer)) {
+            if (waiters.waitsFor(answer)) {
                 if (!latest.equals(handlers.peekLast())) {
                     return null;
                 }
@@ -117,51 +135,114 @@ final class Completions {
         return null;
     }
 
+    /** The waits that the library knows of. A session's latest handler holds up all that the session has yet to complete. */
+    private static Collection<?> heldUpBy(Object node) {
+        if (node instanceof Stage<?> stage) {
+            return stage.dependants();
+        }
+        Answer told = node instanceof Thread thread ? IN_HANDLERS.get(thread) : null;
+        return told != null && node.equals(told.session().handlers.peekLast())
+                ? told.session().unfinished()
+                : List.of();
+    }
+
+    private List<Object> unfinished() {
+        List<Object> futures = new ArrayList<>(due);
+        handlers.stream()
+                .map(IN_HANDLERS::get)
+                .filter(Objects::nonNull)
+                .forEach(told -> futures.addAll(told.dependants()));
+        return futures;
+    }
+
     private static boolean waitsForFuture(Thread thread) {
         return LockSupport.getBlocker(thread) instanceof CompletableFuture.AsynchronousCompletionTask;
     }
 
     /** An answer, or a stage that depends on one. */
-    private static class Stage<T> extends CompletableFuture<T> {
-        private final @Nullable Stage<?> parent;
+    private abstract static class Stage<T> extends CompletableFuture<T> {
+        /** The stages of an answer whose handlers have yet to end, and the threads of the handlers that join this one. */
+        private final List<Object> dependants = new ArrayList<>(0);
 
-        Stage(@Nullable Stage<?> parent) {
-            this.parent = parent;
-        }
-
-        void hurry() {
-            if (parent != null) {
-                parent.hurry();
-            }
-        }
+        abstract Answer answer();
 
         @Override
         public <U> CompletableFuture<U> newIncompleteFuture() {
-            return new Stage<>(parent == null ? this : parent);
+            Stage<U> stage = new Later<>(answer());
+            answer().adopt(stage);
+            return stage;
         }
 
         @Override
         public T join() {
-            beforeWaiting();
-            return super.join();
+            beginWait();
+            try {
+                return super.join();
+            } finally {
+                endWait();
+            }
         }
 
         @Override
         public T get() throws InterruptedException, ExecutionException {
-            beforeWaiting();
-            return super.get();
+            beginWait();
+            try {
+                return super.get();
+            } finally {
+                endWait();
+            }
         }
 
         @Override
         public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
-            beforeWaiting();
-            return super.get(timeout, unit);
+            beginWait();
+            try {
+                return super.get(timeout, unit);
+            } finally {
+                endWait();
+            }
         }
 
-        private void beforeWaiting() {
-            if (!isDone() && IN_HANDLERS.contains(Thread.currentThread())) {
-                hurry();
+        private void beginWait() {
+            Answer told = isDone() ? null : IN_HANDLERS.get(Thread.currentThread());
+            if (told != null) {
+                Thread thread = Thread.currentThread();
+                change(all -> all.add(thread));
+                if (told.session().equals(answer().session())) {
+                    answer().hurry(() -> dependants().contains(thread));
+                }
             }
+        }
+
+        private void endWait() {
+            if (IN_HANDLERS.containsKey(Thread.currentThread())) {
+                change(all -> all.remove(Thread.currentThread()));
+            }
+        }
+
+        final List<Object> dependants() {
+            synchronized (dependants) {
+                return List.copyOf(dependants);
+            }
+        }
+
+        final void change(Consumer<List<Object>> how) {
+            synchronized (dependants) {
+                how.accept(dependants);
+            }
+        }
+    }
+
+    private static final class Later<T> extends Stage<T> {
+        private final Answer answer;
+
+        Later(Answer answer) {
+            this.answer = answer;
+        }
+
+        @Override
+        Answer answer() {
+            return answer;
         }
     }
 
@@ -169,16 +250,41 @@ final class Completions {
         private final CompletableFuture<Outcome> source;
         private final Fate fate;
         private boolean decided;
+        private volatile boolean handled;
 
         Answer(CompletableFuture<Outcome> source, Fate fate) {
-            super(null);
             this.source = source;
             this.fate = fate;
         }
 
         @Override
-        void hurry() {
-            var unused = source.whenCompleteAsync(this::tell, Futures.POOL);
+        Answer answer() {
+            return this;
+        }
+
+        Completions session() {
+            return Completions.this;
+        }
+
+        void adopt(Stage<?> stage) {
+            change(all -> {
+                if (!handled) {
+                    all.add(stage);
+                }
+            });
+        }
+
+        /** A wait may have timed out by the time that the answer comes. */
+        void hurry(BooleanSupplier stillAwaited) {
+            if (!isDone()) {
+                var unused = source.whenCompleteAsync(
+                        (outcome, error) -> {
+                            if (stillAwaited.getAsBoolean()) {
+                                tell(outcome, error);
+                            }
+                        },
+                        Futures.POOL);
+            }
         }
 
         @Override
@@ -219,7 +325,7 @@ final class Completions {
             if (!handlers.contains(thread)) {
                 handlers.add(thread);
             }
-            IN_HANDLERS.add(thread);
+            IN_HANDLERS.put(thread, this);
             try {
                 if (!decide(() -> true)) {
                     return;
@@ -231,8 +337,13 @@ final class Completions {
                     super.completeExceptionally(new CompletionException(error));
                 }
             } finally {
+                handled = true;
+                change(List::clear);
                 IN_HANDLERS.remove(thread);
-                handlers.remove(thread);
+                synchronized (Completions.this) {
+                    handlers.remove(thread);
+                    Completions.this.notifyAll();
+                }
             }
         }
     }

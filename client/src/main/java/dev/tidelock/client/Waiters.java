@@ -6,39 +6,48 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the threads that wait for a future, through any combination such as {@code allOf}. The JDK has no call for that, so
- * this reads the links between futures, and changes none. On a JVM that forbids it, or links them otherwise, it finds nobody.
+ * Finds whether a thread waits for a future, through any combination such as {@code allOf}. The JDK has no call for that, so
+ * this reads the links between futures, and changes none. On a JVM that forbids it, or links them otherwise, it follows
+ * only those that its caller knows.
  */
 final class Waiters {
     /** Leads from each kind of object to the next: a future's dependants, their results, and at last a waiting thread. */
     private static final List<UnaryOperator<@Nullable Object>> LINKS = links();
 
-    private final Predicate<Thread> wanted;
+    private final Thread wanted;
+    private final Function<Object, Collection<?>> heldUpBy;
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** One search, which looks at nothing twice, and so is over once it has found a thread. */
-    Waiters(Predicate<Thread> wanted) {
+    /**
+     * One search, which looks at nothing twice, and so is over once it has found the thread.
+     *
+     * @param heldUpBy further futures and threads that wait for a future or a thread
+     */
+    Waiters(Thread wanted, Function<Object, Collection<?>> heldUpBy) {
         this.wanted = wanted;
+        this.heldUpBy = heldUpBy;
     }
 
-    boolean anyWaitsFor(CompletableFuture<?> future) {
+    boolean waitsFor(CompletableFuture<?> future) {
         Deque<Object> ahead = new ArrayDeque<>(List.of(future));
         for (Object node = ahead.poll(); node != null; node = ahead.poll()) {
-            if (node instanceof Thread thread && wanted.test(thread)) {
+            if (wanted.equals(node)) {
                 return true;
             }
             if (seen.add(node) && !(node instanceof CompletableFuture<?> later && later.isDone())) {
+                ahead.addAll(heldUpBy.apply(node));
                 for (UnaryOperator<@Nullable Object> link : LINKS) {
                     Object next = link.apply(node);
                     if (next != null) {

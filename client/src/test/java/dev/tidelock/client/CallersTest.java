@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.fake.FakeCluster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -175,6 +177,102 @@ class CallersTest extends ClientFixture {
 
         assertThat(job).succeedsWithin(30, TimeUnit.SECONDS);
         assertThat(handled).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theHandlersOfTwoSessionsMayWaitForEachOthersLaterFutures(boolean combined) {
+        PortReader other = connection.reader("queue/out", "other");
+        List<CompletableFuture<Outcome>> firsts = List.of(reader.takeAsync(), other.takeAsync());
+        List<CompletableFuture<Outcome>> seconds = List.of(other.takeAsync(), reader.takeAsync());
+        var begun = new Phaser(2);
+        var handled = new CompletableFuture<?>[2];
+        Arrays.setAll(
+                handled,
+                side -> firsts.get(side).thenRun(() -> {
+                    begun.arriveAndAwaitAdvance();
+                    (combined ? CompletableFuture.allOf(seconds.get(side)) : seconds.get(side)).join();
+                }));
+
+        assertAllComplete(putAll(writer, items(1, 5)));
+
+        assertThat(CompletableFuture.allOf(handled)).succeedsWithin(30, TimeUnit.SECONDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void orOneForTheOtherHandlerItself(boolean combined) {
+        PortReader other = connection.reader("queue/out", "other");
+        CompletableFuture<Void> outer = reader.takeAsync().thenRun(() -> {
+            CompletableFuture<Outcome> later = reader.takeAsync();
+            CompletableFuture<Outcome> inner = other.takeAsync().thenApply(taken -> later.join());
+            var unused = putAll(writer, items(2, 4));
+            (combined ? CompletableFuture.allOf(inner) : inner).join();
+        });
+
+        assertAllComplete(putAll(writer, items(1, 2)));
+
+        assertThat(outer).succeedsWithin(30, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void aFutureThatAnotherSessionsHandlerJoinsKeepsItsTurn() {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        PortReader other = connection.reader("queue/out", "other");
+        CompletableFuture<Void> slow = other.takeAsync().thenRun(() -> {
+            pause();
+            handled.add(1L);
+        });
+        CompletableFuture<Boolean> quick = other.takeAsync().thenApply(taken -> handled.add(2L));
+        CompletableFuture<Void> job = reader.takeAsync().thenRun(quick::join);
+
+        assertAllComplete(putAll(writer, items(1, 4)));
+
+        assertThat(CompletableFuture.allOf(slow, job)).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(handled).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void theNextTurnWaitsForAHandlerThatRanOutOfTurn() {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        CompletableFuture<Outcome> first = reader.takeAsync();
+        CompletableFuture<Outcome> second = reader.takeAsync();
+        CompletableFuture<Void> slow = second.thenRun(() -> {
+            pause();
+            handled.add(2L);
+        });
+        CompletableFuture<Void> third = reader.takeAsync().thenRun(() -> handled.add(3L));
+        var unused = first.thenRun(second::join);
+
+        assertAllComplete(putAll(writer, items(1, 4)));
+
+        assertThat(CompletableFuture.allOf(slow, third)).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(handled).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void aFutureThatAHandlerHasGivenUpOnKeepsItsTurn() {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        CompletableFuture<Outcome> first = reader.takeAsync();
+        CompletableFuture<Boolean> second = reader.takeAsync().thenApply(taken -> handled.add(2L));
+        CompletableFuture<Void> slow = first.thenRun(() -> {
+            assertThatThrownBy(() -> second.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+            assertAllComplete(putAll(writer, items(2, 3)));
+            pause();
+            handled.add(1L);
+        });
+
+        assertAllComplete(putAll(writer, items(1, 2)));
+
+        assertThat(CompletableFuture.allOf(slow, second)).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(handled).containsExactly(1L, 2L);
+    }
+
+    /** Gives later handlers the time to overtake this one. */
+    private static void pause() {
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, 300, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     @Test
