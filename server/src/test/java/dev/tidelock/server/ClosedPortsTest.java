@@ -1,6 +1,7 @@
 package dev.tidelock.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Open;
@@ -87,6 +88,52 @@ class ClosedPortsTest {
         assertThat(put("turned/in", 1, "1")).isEqualTo(put);
         assertThat(take("turned/in", 1)).isEqualTo(take);
         assertThat(call("resume", "turned/in", "\"after\": 0").body()).contains("is kept");
+    }
+
+    @Test
+    void aReaderThatSaysOnlyThatItAcceptsFeedsGetsItsItemAtATurnedPort() throws InterruptedException {
+        turnBothPortsAfterAnItem("fed");
+
+        try (var stream = reconnect("fed/out", "tester", true)) {
+            assertThat(stream.next().getOpened().getIsPutPort()).isFalse();
+            stream.send(RawStream.takes(1, 1));
+            assertThat(stream.next().getCompleted(0).getValues(0).toStringUtf8())
+                    .isEqualTo("7");
+        }
+        for (int attempt = 0; attempt < 2; attempt++) {
+            try (var stream = reconnect("fed/out", "stranger", true)) {
+                assertThat(stream.next().getError().getCode()).isEqualTo(Error.Code.WRONG_DIRECTION);
+            }
+        }
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void soDoesAWriterThatSaysNothingGetItsOutcome() throws InterruptedException {
+        turnBothPortsAfterAnItem("mute");
+
+        try (var stream = reconnect("mute/in", "tester", false)) {
+            boolean putPort = stream.next().getOpened().getIsPutPort();
+            assertThatThrownBy(() -> assertThat(putPort).isTrue()).isInstanceOf(AssertionError.class);
+        }
+    }
+
+    private static void turnBothPortsAfterAnItem(String name) {
+        cluster.deploy(name, QUEUE.formatted(name));
+        put(name + "/in", 1, "7");
+        take(name + "/out", 1);
+        cluster.admin().undeploy(new Undeploy(name, false));
+        cluster.deploy(name, QUEUE.formatted(name).replace("(in, out)", "(out, in)"));
+    }
+
+    /** As the libraries of 0.2.0 do. */
+    private static RawStream reconnect(String port, String client, boolean reader) {
+        var open = Open.newBuilder()
+                .setPort(port)
+                .setClient(client)
+                .setReconnects(true)
+                .setAcceptsFeeds(reader);
+        return new RawStream(cluster.address(), open, CallOptions.DEFAULT);
     }
 
     @Test

@@ -25,7 +25,6 @@ import dev.tidelock.server.security.Grants;
 import dev.tidelock.server.security.Pass;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

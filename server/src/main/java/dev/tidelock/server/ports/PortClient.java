@@ -67,8 +67,11 @@ public record PortClient(
     }
 
     private static @Nullable Operation operation(Open open) {
-        if (open.getResume() || !open.hasIsPutPort()) {
+        if (open.getResume()) {
             return null;
+        }
+        if (!open.hasIsPutPort()) {
+            return open.getAcceptsFeeds() ? Operation.TAKE : null;
         }
         return open.getIsPutPort() ? Operation.PUT : Operation.TAKE;
     }

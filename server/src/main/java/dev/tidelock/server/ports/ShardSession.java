@@ -32,6 +32,7 @@ public final class ShardSession {
     private Runnable stopWatchingTerm = () -> {};
     private Runnable stopWatchingSuccessors = () -> {};
     private boolean stream;
+    private boolean opened;
     private boolean ended;
     private boolean closed;
 
@@ -175,6 +176,7 @@ public final class ShardSession {
             explainMissingPort();
             return;
         }
+        opened |= response.hasOpened();
         ended = response.hasError() || response.hasRedirect();
         if (response.getError().getCode() == Error.Code.NO_SUCH_PORT) {
             listener.accept(response.toBuilder().clearError().build());
@@ -203,10 +205,12 @@ public final class ShardSession {
                     .setRedirect(ports.redirect(now.shard()))
                     .build();
         }
-        if (stream) {
-            ports.dismissals.add(route, client);
+        // Nothing is kept there for a stream that got no `opened`, unless it shows a generation that has been replaced.
+        if (!stream || (!opened && client.generation() == Opening.ANY_GENERATION)) {
+            return lastResponse(ports.unserved(client));
         }
-        return lastResponse(stream ? ports.missing(client) : ports.unserved(client));
+        ports.dismissals.add(route, client);
+        return lastResponse(ports.missing(client));
     }
 
     /** Ends a stream that cannot be served. If the cause may pass, the client is told to try again. */
