@@ -10,6 +10,7 @@ import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Trace;
+import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -210,6 +212,44 @@ class AdminTest {
                             .sum())
                     .isEqualTo(itemOf(all.getLast()) - itemOf(all.getFirst()));
         }
+    }
+
+    @Test
+    void traceCountsTheStepsOfDeploymentsThatCameAndWentBetweenTwoPolls() {
+        IntConsumer deploy = size -> cluster.deploy("brief", "main(in, out) { fifo<" + size + ">(in, out) }");
+        TestClient in = new TestClient(cluster, "brief", "in");
+        var last = new AtomicInteger();
+        IntConsumer put = count -> IntStream.range(0, count).forEach(_ -> in.put(last.incrementAndGet()));
+        deploy.accept(100_000);
+        put.accept(2);
+        deploy.accept(100_001);
+        put.accept(3);
+        Queue<Trace.Step> steps = new ConcurrentLinkedQueue<>();
+        var polling = new CompletableFuture<Void>();
+        Runnable stop = cluster.admin().trace(new Trace("brief"), step -> {
+            steps.add(step);
+            polling.join();
+        });
+        Supplier<Integer> putOne = () -> {
+            put.accept(1);
+            return steps.isEmpty() ? 0 : itemOf(List.copyOf(steps).getLast());
+        };
+        TestCluster.await(putOne, shown -> shown > 0);
+
+        deploy.accept(100_002);
+        put.accept(5);
+        cluster.admin().undeploy(new Undeploy("brief", true));
+        deploy.accept(100_003);
+        put.accept(7);
+        deploy.accept(100_004);
+        int unseen = last.get();
+        polling.complete(null);
+
+        TestCluster.await(putOne, shown -> shown > unseen);
+        stop.run();
+        List<Trace.Step> all = List.copyOf(steps);
+        assertThat(all.stream().skip(1).mapToLong(step -> 1 + step.skipped()).sum())
+                .isEqualTo(itemOf(all.getLast()) - itemOf(all.getFirst()));
     }
 
     private static int itemOf(Trace.Step step) {

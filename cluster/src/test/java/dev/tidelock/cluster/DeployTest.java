@@ -17,11 +17,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -192,17 +192,17 @@ class DeployTest {
                 .during(AdminCall.of(id, System.nanoTime()))
                 .undeploy(new Undeploy("stale", true))
                 .dropped();
-        deployWithAnItem("stale");
+        deployWithAnItem("stale", 1);
         assertThat(Stream.of("first", "first", "second", "").mapToLong(force)).containsExactly(1L, 1L, 0L, 0L);
 
-        deployWithAnItem("stale");
+        deployWithAnItem("stale", 2);
         assertThat(Stream.of("", "third").mapToLong(force)).containsExactly(1L, 0L);
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void norHasAnotherWithoutAnId() {
-        deployWithAnItem("unnamed");
+        deployWithAnItem("unnamed", 1);
         cluster.admin().undeploy(new Undeploy("unnamed", true));
 
         long again = cluster.admin().undeploy(new Undeploy("unnamed", true)).dropped();
@@ -210,9 +210,9 @@ class DeployTest {
         assertThatThrownBy(() -> assertThat(again).isZero()).isInstanceOf(AssertionError.class);
     }
 
-    private static void deployWithAnItem(String name) {
+    private static void deployWithAnItem(String name, long seq) {
         cluster.deploy(name, "main(in, out) { fifo<8>(in, out) }");
-        assertThat(new TestClient(cluster, name, "in").put(1)).isEqualTo(TestClient.COMPLETED);
+        assertThat(new TestClient(cluster, name, "in").putAt(seq, 1)).isEqualTo(TestClient.COMPLETED);
     }
 
     @Test

@@ -20,10 +20,12 @@ import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code trace}. It polls whoever leads the connector's shards, so it outlasts failovers, moves and changes. A part is
- * followed until it has gone, and the gaps in its steps' numbers are counted as skipped.
+ * followed until it has gone, and the gaps in its steps' numbers are counted as skipped. So are the steps that the catalog
+ * has counted for a deployment that is over, and that no poll has found.
  */
 final class Tracer {
     private static final Duration POLL_EVERY = Duration.ofMillis(50);
@@ -37,6 +39,13 @@ final class Tracer {
     private final Consumer<Trace.Step> listener;
     private final Map<Name, Cursor> cursors = new LinkedHashMap<>();
     private final Set<Long> runningAtStart = new HashSet<>();
+
+    /** The parts that ran at the start and have never answered. Nobody knows which of their steps came before it. */
+    private final Set<Name> unheard = new HashSet<>();
+
+    /** How many steps of the deployments that are no longer followed were shown, skipped or taken before the start. */
+    private long accounted;
+
     private long skipped;
 
     Tracer(String connector, CatalogView view, Calls calls, LeaderCalls leaders, Consumer<Trace.Step> listener) {
@@ -49,7 +58,14 @@ final class Tracer {
 
     /** Returns, with what stops it, once every shard that answers is tapped. */
     Runnable start() {
-        presentParts().forEach(part -> runningAtStart.add(part.deployment()));
+        Deployment first = view.get().deployments().get(connector);
+        if (first != null) {
+            runningAtStart.add(first.layout().id());
+            first.layout()
+                    .parts()
+                    .forEach(part -> unheard.add(new Name(first.layout().id(), part.origin())));
+            accounted = first.earlierSteps();
+        }
         poll();
         Future<?> polling = calls.background(() -> {
             while (true) {
@@ -61,25 +77,41 @@ final class Tracer {
     }
 
     private void poll() {
-        Set<Queries.PartOf> present = presentParts();
+        Deployment deployment = view.get().deployed(connector);
+        Set<Queries.PartOf> present = partsOf(deployment);
         Set<Queries.PartOf> parts = new LinkedHashSet<>();
         cursors.values().stream().filter(cursor -> !cursor.isAmong(present)).forEach(cursor -> parts.add(cursor.place));
         parts.addAll(present);
         Map<Queries.PartOf, Taps.Steps> answers = calls.answers(
                 parts, part -> leaders.call(part.shard(), Taps.POLL, new Taps.Poll(reader, part), POLL_PATIENCE));
         for (Queries.PartOf part : parts) {
+            if (deployment != null
+                    && present.contains(part)
+                    && cursors.values().stream().allMatch(cursor -> cursor.isAmong(present))) {
+                accountForEarlier(deployment);
+            }
             Taps.Steps steps = answers.get(part);
             Taps.Run run = steps == null ? null : steps.run();
             if (steps != null && run != null) {
                 follow(part, run, steps);
+                // A part that an undeploy has cleared answers too, but without its count.
+                if (deployment != null && !deployment.hasEnded()) {
+                    unheard.remove(new Name(part.deployment(), run.origin()));
+                }
             } else if (!present.contains(part)) {
                 finish(part);
             }
         }
     }
 
-    private Set<Queries.PartOf> presentParts() {
-        Deployment deployment = view.get().deployed(connector);
+    private void accountForEarlier(Deployment deployment) {
+        if (!unheard.removeIf(part -> part.deployment() != deployment.layout().id())) {
+            skipped += Math.max(0, deployment.earlierSteps() - accounted);
+        }
+        accounted = deployment.earlierSteps();
+    }
+
+    private static Set<Queries.PartOf> partsOf(@Nullable Deployment deployment) {
         return deployment == null
                 ? Set.of()
                 : deployment.layout().shards().stream()
@@ -108,6 +140,7 @@ final class Tracer {
             if (cursor.place.equals(place)) {
                 relayRest(cursor);
                 skipped += Math.max(0, cursor.count - cursor.shown);
+                accounted += Math.max(cursor.count, cursor.shown);
                 each.remove();
             }
         }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param move the one that is under way
  * @param dropped how many items a forced undeploy drops, from when it has counted them
  * @param toldTo the series of calls that was answered with that count, once one was
+ * @param steps null if none have been counted. An {@link Edit} then keeps those of the row before.
  */
 public record Deployment(
         String name,
@@ -28,7 +30,8 @@ public record Deployment(
         @Nullable Layout other,
         @Nullable Move move,
         long dropped,
-        @Nullable String toldTo) {
+        @Nullable String toldTo,
+        @Nullable StepCount steps) {
     /** Of one part, between two shards. */
     public record Move(int from, int to) {}
 
@@ -37,7 +40,7 @@ public record Deployment(
     }
 
     public Deployment(String name, Stage stage, Layout layout, @Nullable Layout other, @Nullable Move move) {
-        this(name, stage, layout, other, move, 0, null);
+        this(name, stage, layout, other, move, 0, null, null);
     }
 
     /** What is being done to the connector's parts. */
@@ -104,10 +107,30 @@ public record Deployment(
     }
 
     public Deployment at(Stage next) {
-        return new Deployment(name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null);
+        return new Deployment(
+                name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null, steps);
     }
 
     public Deployment withToldTo(String series) {
-        return new Deployment(name, stage, layout, other, move, dropped, series);
+        return new Deployment(name, stage, layout, other, move, dropped, series, steps);
+    }
+
+    Deployment withSteps(@Nullable StepCount count) {
+        return new Deployment(name, stage, layout, other, move, dropped, toldTo, count);
+    }
+
+    /** How many steps the connector took in the deployments before {@link #layout}. */
+    public long earlierSteps() {
+        return Objects.requireNonNullElse(steps, StepCount.NONE).preceding(layout);
+    }
+
+    /** Whether the steps of {@link #layout} have been counted too. */
+    public boolean hasEnded() {
+        return steps != null && steps.deployment() == layout.id();
+    }
+
+    /** The row that follows this one, once the parts of its layout have stopped after so many steps. */
+    public Deployment endedBy(Deployment next, long ownSteps) {
+        return next.withSteps(new StepCount(layout.id(), earlierSteps(), earlierSteps() + ownSteps));
     }
 }

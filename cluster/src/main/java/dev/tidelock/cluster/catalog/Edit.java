@@ -42,7 +42,10 @@ public final class Edit {
     }
 
     public void put(Deployment deployment) {
-        deployments.put(deployment.name(), new Table.Row<>(version(), deployment));
+        Deployment before = base.deployments().get(deployment.name());
+        Deployment row =
+                deployment.steps() == null && before != null ? deployment.withSteps(before.steps()) : deployment;
+        deployments.put(deployment.name(), new Table.Row<>(version(), row));
     }
 
     public void put(long layout, Definition definition) {

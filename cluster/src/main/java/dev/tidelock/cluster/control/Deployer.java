@@ -134,7 +134,10 @@ final class Deployer {
             LOG.info("Undeployed {}, dropping {} items", name, dropped);
             return new Undeploy.Reply(
                     name,
-                    tellDropped(Objects.requireNonNull(writer.committed().deployments().get(name)), series));
+                    tellDropped(
+                            Objects.requireNonNull(
+                                    writer.committed().deployments().get(name)),
+                            series));
         });
     }
 

@@ -15,6 +15,7 @@ import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.shard.Taps;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.model.Part;
@@ -215,7 +216,10 @@ final class Rollout {
                 // Once it is being replaced, the connector would stand still for as long as a new shard has no leader.
                 calls.all(next.shards(), shard -> room.space(shard, next.id()));
             }
-            return decide(deployment, freeze(deployment));
+            Deployment decided = decide(deployment, freeze(deployment));
+            return decided.stage() == Stage.THAWING
+                    ? decided
+                    : deployment.endedBy(decided, countSteps(deployment.layout()));
         } catch (ClusterException e) {
             if (Waiting.stopping()) {
                 throw e;
@@ -249,7 +253,19 @@ final class Rollout {
                 .mapToLong(Stock::items)
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
-        return new Deployment(name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null, null, dropped, null);
+        return new Deployment(
+                name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null, null, dropped, null, null);
+    }
+
+    private long countSteps(Layout layout) {
+        return calls
+                .all(
+                        layout.shards(),
+                        shard ->
+                                leaders.call(shard, Taps.COUNT, new Queries.PartOf(shard, layout.id()), ORDER_PATIENCE))
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private void conclude(Layout layout) {

@@ -52,6 +52,10 @@ public final class Taps {
     /** Asks a run's own server for the rest of it, once the part or the lead has gone from there. */
     public static final Method<Run, Steps> REST = new Method<>("trace-rest", Run.class, Steps.class);
 
+    /** How many steps a part has taken, or 0 if the shard does not have it. */
+    public static final Method<Queries.PartOf, Long> COUNT =
+            new Method<>("trace-count", Queries.PartOf.class, Long.class);
+
     private static final class Tap {
         final BlockingQueue<TracedStep> steps = new ArrayBlockingQueue<>(STEPS_PER_POLL);
         volatile Deadline expiry = Deadline.after(IDLE_FOR);
@@ -79,10 +83,18 @@ public final class Taps {
 
     public void serve() {
         calls.serve(POLL, this::poll);
+        calls.serve(COUNT, this::count);
         calls.serve(REST, run -> {
             Tracers tracers = runs.getIfPresent(run.id());
             return drain(run, tracers == null ? 0 : tracers.steps());
         });
+    }
+
+    private long count(Queries.PartOf part) {
+        return Waiting.result(copies.requireHost(part.shard()).<Long>ask((engine, done) -> {
+            Tracers tracers = engine.admin().tracers(part.deployment());
+            done.complete(tracers == null ? 0 : tracers.steps());
+        }));
     }
 
     private Steps poll(Poll poll) {
