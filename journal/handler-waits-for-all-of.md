@@ -9,4 +9,8 @@
   waits for goes out of turn, and such answers go one at a time, in order.
 - **Cost.** The links are private, so it reads them with `sun.misc.Unsafe`. A JVM that denies that, or links futures otherwise, hangs as before, and reorders
   nothing. Such a wait takes 2 to 100 ms longer.
+- **No way without them.** Take two handlers that each run `allOf(later).thenRun(next)`. One then joins that `allOf`, and the other a lookup. The first goes on only if `later` goes out of
+  turn, and the second keeps the order only if it does not. On JDK 25 they looked alike in all that is public: `allOf` called neither `newIncompleteFuture` nor `toCompletableFuture`, and the
+  number of dependants, the thread's state and stack, and the class of its blocker were the same. A timer would reorder items behind a slow lookup. So the hang on such a JVM stays
+  open: `faults/handler_waits_for_all_of.py --deny`.
 - **Tests.** `CallersTest.aHandlerMayWaitForACombinationOfLaterFutures`, `onlyWhatAHandlerWaitsForGoesOutOfTurnAndThatInOrder` and `aHandlerThatWaitsForSomethingElseKeepsItsTurn`.

@@ -9,8 +9,6 @@
 **Fix.** Only the wait of the session's latest handler counts. The search also no longer starts when the last handler has just ended, which could print the
 JVM's warning about `Unsafe`.
 
-**Cost.** By reading, handlers of two sessions that each wait for a combination of the other's later futures hang, as they did in 0.2.0.
-
-**Not tried.** A handler that joins another session's future directly still has it completed out of turn.
+**What it left.** [Waits between two sessions](handlers-of-two-sessions.md).
 
 **Test.** `CallersTest.soDoesOneOfABatchThatAnotherHandlerWaitsFor`, within one session and across two.

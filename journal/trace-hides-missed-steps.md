@@ -15,7 +15,6 @@ steps themselves (`Effect.Steps`), and goes with snapshots and moves. A field th
 
 **Cost.** Each poll takes a task on the shard's thread. The log takes 2 to 6 bytes more each time that a region runs and fires, and such a record has format 4.
 
-**What is left.** The count ends with its deployment. Steps stay uncounted if their deployment begins and ends between two polls, or if it is replaced
-and its leader dies, both within one poll.
+**What it left.** [The count ended with its deployment](trace-misses-brief-deployment.md).
 
 **Tests.** `AdminTest.traceShowsOrCountsEveryStepThroughMovesAndChanges` and `traceCountsTheStepsOfALeaderThatDied`.

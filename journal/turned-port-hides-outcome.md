@@ -6,5 +6,5 @@
 - **Fix.** All three look for a name and a direction. A single request's direction is that of its operation. A stream's is the new `is_put_port` of `open`, which the
   three libraries send when they reconnect. `resume` at a gone port says that what was left there comes back with the port.
 - **Cost.** A request in the wrong direction now asks the catalog, and gets 503 while that has no leader. An earlier release's library does not say its direction, and
-  its session still ends with an error when its port is turned round.
+  its session [may still end with an error](turned-port-fails-old-library.md) when its port is turned round.
 - **Test.** `ClosedPortsTest.andInBothDirectionsAfterAChangeHasTurnedTheirPortRound`.
