@@ -78,10 +78,7 @@ final class Completions {
     private void tellNext() {
         Answer next;
         synchronized (this) {
-            // A handler that ran out of turn may outlast the one that waited for its answer.
-            while (!handlers.isEmpty()) {
-                awaitHandler();
-            }
+            awaitHandlers();
             next = due.poll();
         }
         if (next != null) {
@@ -89,11 +86,14 @@ final class Completions {
         }
     }
 
-    private void awaitHandler() {
-        try {
-            wait();
-        } catch (InterruptedException e) {
-            // An earlier handler has left the flag set on this thread of the pool.
+    /** One that ran out of turn may outlast the one that waited for its answer. */
+    private synchronized void awaitHandlers() {
+        while (!handlers.isEmpty()) {
+            try {
+                wait();
+            } catch (InterruptedException e) {
+                // An earlier handler has left the flag set on this thread of the pool.
+            }
         }
     }
 
