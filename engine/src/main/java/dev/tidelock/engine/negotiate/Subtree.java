@@ -90,6 +90,8 @@ final class Subtree {
 
     private void choosePieces() {
         Collection<Piece> before = pieces();
+        // A shortcut that has gone may have left a step to a child, together with ends that stay.
+        before.forEach(Subtree::unpair);
         pieces = new LinkedHashMap<>();
         pieces.put(region.own.shard(), region.own);
         mirrors.forEach((neighbour, offered) -> {

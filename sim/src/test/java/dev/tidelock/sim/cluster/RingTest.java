@@ -90,6 +90,24 @@ class RingTest {
         assertThat(new Rivalry(seed).starved()).isEmpty();
     }
 
+    @Test
+    void aStepLeftToAChildIsTakenBackWhenItsShortcutIsLost() {
+        Lockstep cluster = new Lockstep(
+                "(a, c, d) { sync(a, p) sync(c, m) sync(d, m) sync(m, q) syncdrain(p, q) }", "p=0 q=0 a=1 d=1 c=2 m=2");
+        Service patient = cluster.open("a");
+        patient.put(Service.item(1));
+        cluster.run(50);
+        cluster.spread(1, 2, 40);
+        cluster.open("c").put(Service.item(2));
+        cluster.run(10);
+
+        cluster.elect(2);
+        cluster.open("c").put(Service.item(2));
+        cluster.run(1000);
+
+        assertThat(patient.completions()).isOne();
+    }
+
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void aStepAlongTwoWiresWaitsForNoOther() {
