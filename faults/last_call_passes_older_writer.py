@@ -33,7 +33,8 @@ def case() -> Verdict:
             """When each completed operation was sent, and its step."""
             client, completed = Client(cluster, f"c/{port}", f"c{name}", cluster.leader("c", port)), []
             while (sent := now()) < end:
-                seconds = min(timeout, end - sent)
+                # The patient writer outlasts the reader: a put that is about to expire cannot be served from afar.
+                seconds = min(timeout, end - sent + (port == "old"))
                 answer = client.take(seconds) if port in ("out", "x", "y") else client.put(1, seconds)
                 if answer.ok or port == "old":
                     completed.append((sent, answer.body.get("step", "")))

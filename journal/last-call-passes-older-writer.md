@@ -12,11 +12,31 @@
 
 **Cost.** Such a request is refused even if the partner has room for both.
 
-**Still open** (`--way far`). If every take has a timeout of 0, a patient writer at another site gets none of them while a near writer goes on: 0 of 64.
-The manual had been given a sentence that allowed this. It narrowed the promise of order, and is deleted. No fix was built, since each of these breaks something else:
+## A far writer (`--way far`)
 
-| Design | Why not |
+**How it showed.** If every take had a timeout of 0, a patient writer at another site got none of them while a near writer went on: 0 of 64.
+In its mirror, the near writer was on a third shard, and every take was refused.
+
+**Cause.** A coordinator binds its own takes only when it decides, so the take expired under the round that counted on it. A take at a reserved port expired before the share came.
+A put with a timeout of 0 never had this trouble at a coordinator, since its round holds it.
+
+**Fix.** One mechanism ends both: the request *stays* for a step whose partner was waiting in time. It is not held, so it can still be refused for certain, or get its last call.
+The script now gives the far writer every other take.
+
+| Design | Verdict |
 |---|---|
-| Hold the take for the far writer | A timeout of 0 means at once, and the step needs a round trip. |
+| Let the take stay for the far writer | Built. It was first rejected because "0 means at once", but a timeout limits the wait for a partner, and never did limit a commit. |
 | Refuse the take while the far writer is older | That was the behaviour before the last call. The far writer still gets nothing, and nor does anybody else. |
-| Lend the far put to the reader's shard before a take comes | It might work, but is a new protocol: the put could not be refused or used elsewhere while that shard is away. |
+| Lend the far put to the reader's shard before a take comes | The put could not be refused, cancelled or used elsewhere while that shard is away, and it does nothing for brief puts. |
+
+**Tests.** `ChurnTest.briefTakesServeAFarWriterInItsTurn` and `aBriefTakeGetsTheItemOfAWriterOnANearShard`. `aBriefTakeIsRefusedAtOnceIfNoWriterWaits` guards the cost.
+
+**Tests that changed.**
+- `OneInstantTest.takesThatKeepExpiringAtItsOwnSink…` took any later refusal to mean that the step had used a newer take. The step can now end before the rival take comes, so a reader that has been served stops polling.
+  It also runs with two readers, whose takes still expire under the round.
+- The script's patient writer now outlasts the reader by 1 s. Its last put used to expire with the run, and was then counted as passed, in 2 of 4 runs.
+
+**Cost.** Such a take is answered after one or two round trips. If a filter keeps a brief put from the reader for whom its port is reserved, one refusal a second may come 200 ms late.
+
+**Still open.** An answer is due 750 ms after the timeout, so a stay must end. It lasts 450 ms at the coordinator. At a reserved port it lasts 200 ms, since the share then holds the request for another
+round trip, and a longer stay would turn refusals into `unknown`. A writer that is farther away still starves: `ChurnTest.evenIfItsStepTakesLongerThanATakeMayStay`.

@@ -19,12 +19,11 @@ is no reason meanwhile. After 400 ms the share is refused and the end is offered
 
 | Rejected | Why |
 |---|---|
-| Hold the expiring take for the far writer | A take with a timeout of 0 would wait a round trip, or end `unknown`. |
+| Hold the expiring take for the far writer | A take with a timeout of 0 would wait a round trip, or end `unknown`. It now waits, without being held. |
 | Let the put into the buffer, and have the low rounds look again | The put's answer can be seen, and a chain of steps could then contradict the low step's instant. |
 
 **Tests.** The two `ChurnTest.aBrief...` tests of near partners and `DistanceTest.evenIfItsPutsAreBrief` fail without the fixes.
 
 **Cost.** A fragment with contested timeouts keeps a second automaton. A share may wait 400 ms once for a round that is in doubt, and its coordinator's later shares wait behind it.
 
-**Still open.** The last call sees one fragment. A near partner on another shard still loses to an older far one. Choosing by each fragment's vote time would
-serve it, and was not built. `ChurnTest.aBriefTakeGetsTheItemOfAWriterOnANearShard` shows it.
+**Later.** The last call sees one fragment, and passed far rivals. A request now [stays for its step](last-call-passes-older-writer.md) first.

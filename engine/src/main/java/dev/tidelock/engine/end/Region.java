@@ -57,6 +57,9 @@ public abstract class Region {
     /** Whether steps with other shards' ends are planned here. */
     public abstract boolean coordinatesOthers();
 
+    /** Whether the lane's first request has a step here, which waits until a new leader has heard of any older rivals. */
+    public abstract boolean awaitsIntroductions(Lane lane);
+
     /** The lane's first request is about to be refused for its timeout. Returns whether a step has served it instead. */
     public abstract boolean lastCall(Lane lane);
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,14 @@ final class LastCall implements Ends {
 
     /** Returns whether the lane's first request has been served. */
     boolean serve(Lane lane) {
+        return call(lane, step -> fire(step, lane));
+    }
+
+    boolean couldServe(Lane lane) {
+        return call(lane, _ -> {});
+    }
+
+    private boolean call(Lane lane, Consumer<Step> found) {
         if (lane.end.isHeld()
                 || !lane.end.admits(region.part.self)
                 || isBehindOtherTakes(lane)
@@ -52,7 +61,7 @@ final class LastCall implements Ends {
         try {
             Step step = find(lane);
             if (step != null) {
-                fire(step, lane);
+                found.accept(step);
             }
             return step != null;
         } catch (Patience.RanOut _) {

@@ -26,6 +26,7 @@ public final class Negotiation {
     final Offers offers;
     final Claims claims;
     final Reservations reservations;
+    final Introductions introductions;
 
     final Gathering gathering;
     private final Planner planner;
@@ -41,6 +42,7 @@ public final class Negotiation {
         this.offers = new Offers(this);
         this.claims = new Claims(this);
         this.reservations = new Reservations(this);
+        this.introductions = new Introductions(this);
         this.gathering = new Gathering(this);
         this.planner = new Planner(region, commit.coordinator);
     }
@@ -72,27 +74,43 @@ public final class Negotiation {
     public void plan() {
         reservations.noteActivity();
         gathering.noteActivity();
-        if (region.part.isRunning() && !claims.isYielding() && planner.plan(view())) {
+        introductions.proceed();
+        if (region.part.isRunning() && introductions.areOver() && !claims.isYielding() && planner.plan(view())) {
             region.schedule();
         }
+        introductions.passOnEchoes();
+    }
+
+    /** Whether only the {@link Introductions} keep the lane's first request from a step within this fragment. */
+    public boolean awaitsIntroductions(Lane lane) {
+        return !introductions.areOver() && mayCall(lane) && lastCall().couldServe(lane);
     }
 
     /** See {@link LastCall}. A request that nothing has kept from the planner has had its chance. */
     public boolean lastCall(Lane lane) {
-        if (view == null
-                || !lane.isFree()
-                || !region.part.isRunning()
-                || view.finder.isSlow()
-                || region.context.journal.isFull()) {
+        if (!mayCall(lane)) {
             return false;
         }
-        if (view.ready(lane.end.viewIndex) && !claims.isYielding() && commit.coordinator.hasRoom()) {
-            return false;
-        }
+        boolean planned = introductions.areOver()
+                && view().ready(lane.end.viewIndex)
+                && !claims.isYielding()
+                && commit.coordinator.hasRoom();
+        return !planned && lastCall().serve(lane);
+    }
+
+    private boolean mayCall(Lane lane) {
+        return (view != null || !introductions.areOver())
+                && lane.isFree()
+                && region.part.isRunning()
+                && !view().finder.isSlow()
+                && !region.context.journal.isFull();
+    }
+
+    private LastCall lastCall() {
         if (lastCall == null) {
-            lastCall = new LastCall(region, view);
+            lastCall = new LastCall(region, view());
         }
-        return lastCall.serve(lane);
+        return lastCall;
     }
 
     public boolean awaitsBuffer(LiveEnd port) {
@@ -166,10 +184,13 @@ public final class Negotiation {
 
     public void lose(int neighbour) {
         tree.lose(neighbour);
+        introductions.noteNews();
     }
 
     public void receive(int neighbour, Messages.Message message) {
+        introductions.noteNews();
         switch (message.getBodyCase()) {
+            case ECHO -> introductions.receive(message.getEcho());
             case STANDING -> tree.receive(neighbour, message.getStanding());
             case OFFER -> {
                 if (tree.isBelow(neighbour)) {

@@ -103,6 +103,9 @@ final class Offers {
     }
 
     private void send() {
+        if (!negotiation.introductions.allowOffers()) {
+            return;
+        }
         int parent = negotiation.tree.parent();
         Messages.Offer.Builder offer =
                 Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);

@@ -39,6 +39,7 @@ final class Reservations {
     private final Region region;
     private final Context context;
     private final Chore review;
+    private final Chore renew;
 
     /** By the end at which a request waits. */
     private final Map<LiveEnd, Lack> lacks = new LinkedHashMap<>(0);
@@ -53,6 +54,7 @@ final class Reservations {
         this.region = negotiation.region;
         this.context = region.context;
         this.review = new Chore(context.timers.afterMillis(REVIEW_MILLIS), this::review);
+        this.renew = new Chore(context.reporting::add, this::renew);
     }
 
     /** A request may have come, gone or been served. */
@@ -68,10 +70,17 @@ final class Reservations {
         tellChildren(false);
     }
 
-    /** A child that has found a new parent meanwhile has forgotten what it was told. */
     void notePieces() {
         lacks.clear();
         markEnds();
+        renew.schedule();
+    }
+
+    /** What is still lacked stays reserved with no break. A child that has found a new parent meanwhile has forgotten what it was told. */
+    private void renew() {
+        if (negotiation.seesOthers()) {
+            review();
+        }
         tellChildren(true);
     }
 
@@ -86,7 +95,7 @@ final class Reservations {
         }
     }
 
-    private void review() {
+    void review() {
         if (!region.part.isRunning()) {
             return;
         }

@@ -39,6 +39,9 @@ public final class PortEnd extends OwnEnd {
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
 
+    /** Until then, no request outstays its timeout for a partner on another shard. */
+    long hastyUntilNanos = Long.MIN_VALUE;
+
     final Gaps gaps = new Gaps(this);
 
     /** Told of each put that begins to wait. */

@@ -25,6 +25,9 @@ final class Timeouts {
     /** How much of it a request may stay at a port that {@linkplain PortEnd#linger lingers}, or wait for a buffer. */
     private static final long LINGER_NANOS = 2 * GRACE_NANOS / 3;
 
+    /** How long a take stays for a round that counts on it. It is not held, so it can still be refused after that. */
+    private static final long COUNTED_NANOS = GRACE_NANOS + LINGER_NANOS - LOOK_NANOS / 2;
+
     /** How long a reader whose take has timed out is expected to ask again. */
     private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -125,10 +128,12 @@ final class Timeouts {
         request.keep(session, 0, context.timers.after(GRACE_NANOS, () -> endGrace(session, request)));
     }
 
-    /** A round that has found a lingering request gets as long for its decision as one that came in time. */
+    /** A round that has found a lingering request gets as long for its decision as one that came in time. So do those behind it. */
     private void endGrace(PortSession session, Request request) {
         Runnable giveUp = () -> giveUp(session, request, whyUnsettled(request));
-        if (request.lingered && request.sessions().contains(session)) {
+        Request first = lane.waiting.get(lane.position());
+        if ((request.lingered || (first != null && first.lingered))
+                && request.sessions().contains(session)) {
             request.keep(session, 0, context.timers.after(LINGER_NANOS, giveUp));
         } else {
             giveUp.run();
@@ -173,6 +178,7 @@ final class Timeouts {
             boolean lingers = first.expiry == Request.Expiry.WAITED
                     && overdueNanos < LINGER_NANOS
                     && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
+            lingers = lingers || (first.expiry != Request.Expiry.CANCELLED && awaitsStep(overdueNanos));
             first.lingered |= lingers;
             if (lingers || (behind && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
@@ -186,6 +192,27 @@ final class Timeouts {
             }
             refuseFirst(first.fingerprint, first.expiry == Request.Expiry.AT_ONCE && overdueNanos == 0);
         }
+    }
+
+    /**
+     * A timeout limits the wait for a partner. If one was there in time, on another shard, the request stays for their step.
+     * That is so if a round counts on it, or if a higher fragment has reserved its port and will answer the offer with a share.
+     * A new leader has yet to hear whether a near partner is the oldest.
+     * Otherwise a brief request could only ever meet near partners, however long a far one had waited.
+     */
+    private boolean awaitsStep(long overdueNanos) {
+        PortEnd port = lane.port;
+        boolean counted = port.free <= port.reserved;
+        boolean awaited = counted || port.leftToParent || port.region.awaitsIntroductions(lane);
+        if (!lane.isFree() || !awaited || context.nowNanos < port.hastyUntilNanos) {
+            return false;
+        }
+        if (overdueNanos < (counted ? COUNTED_NANOS : LINGER_NANOS)) {
+            return true;
+        }
+        // The partner is too far away, or a filter is in the way. The next requests are spared the wait.
+        port.hastyUntilNanos = context.nowNanos + POLL_NANOS;
+        return false;
     }
 
     /** Whether a cancelled request of this seq can be {@linkplain #refuseFirst refused} without waiting, and so without room. */

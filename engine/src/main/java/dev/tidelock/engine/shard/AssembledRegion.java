@@ -65,6 +65,11 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
+    public boolean awaitsIntroductions(Lane lane) {
+        return negotiation.awaitsIntroductions(lane);
+    }
+
+    @Override
     public boolean lastCall(Lane lane) {
         return negotiation.lastCall(lane);
     }

@@ -25,6 +25,7 @@ class ChurnTest {
     private static final int SUBSCRIBERS = 20;
     private static final String BROADCAST = """
             (in, x, y) { lossy(in, p) filter<"value >= 0">(p, x) lossy(in, q) filter<"value >= 0">(q, y) }""";
+    private static final String MERGER = "(near, far, poll) { sync(near, poll) sync(far, poll) }";
     private static final String DESK = """
             (in, low, routine, out) {
               filter<"value <= 0">(in, routine) filter<"value > 0">(in, high) prioritymerger(high, low, out)
@@ -237,7 +238,79 @@ class ChurnTest {
         assertThat(urgent.completions()).isPositive();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "poll=0 near=0 far=1, 0, 80",
+        "poll=0 near=0 far=1, 20, 150",
+        "poll=0 near=0 far=1, 0, 280",
+        "poll=1 near=1 far=0, 0, 80",
+        "poll=1 near=1 far=0, 20, 150",
+        "poll=1 near=2 far=0, 0, 40"
+    })
+    void briefTakesServeAFarWriterInItsTurn(String placement, int timeoutMillis, int roundTripMillis) {
+        checkTurns(MERGER, placement, timeoutMillis, roundTripMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 80", "0, 20, 150", "1, 0, 80"})
+    void briefPutsServeAFarReaderInItsTurn(int farShard, int timeoutMillis, int roundTripMillis) {
+        checkTurns(
+                "(poll, near, other, far) { xrouter(poll, near, o) sync(o, far) sync(other, far) }",
+                "far=%d other=%1$d near=%d poll=%2$d o=%2$d".formatted(farShard, 1 - farShard),
+                timeoutMillis,
+                roundTripMillis);
+    }
+
     /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @ParameterizedTest
+    @CsvSource({"poll=0 near=0 far=1, 500", "poll=1 near=1 far=0, 220"})
+    void evenIfItsStepTakesLongerThanATakeMayStay(String placement, int roundTripMillis) {
+        assumeThat(servedByPolls(MERGER, placement, 0, roundTripMillis)).contains("far");
+    }
+
+    @Test
+    void aBriefTakeIsRefusedAtOnceIfNoWriterWaits() {
+        Lockstep cluster = new Lockstep(MERGER, "poll=1 near=1 far=0");
+        Service poller = cluster.open("poll");
+        cluster.spread(80);
+        cluster.open("far").put(item(1));
+        cluster.run(500);
+        poller.poll(0);
+        cluster.run(500);
+
+        poller.poll(0);
+        cluster.run(3);
+
+        assertThat(poller.taken).containsExactly(item(1));
+        assertThat(poller.refusals()).isOne();
+    }
+
+    private static void checkTurns(String shape, String placement, int timeoutMillis, int roundTripMillis) {
+        assertThat(servedByPolls(shape, placement, timeoutMillis, roundTripMillis))
+                .containsExactly("far", "near", "far", "near", "far", "near");
+    }
+
+    /** Who has a step with each of six brief requests. The far rival has waited longest at first. */
+    private static List<String> servedByPolls(String shape, String placement, int timeoutMillis, int roundTripMillis) {
+        Lockstep cluster = new Lockstep(shape, placement);
+        Service far = cluster.open("far");
+        Service near = cluster.open("near");
+        Service poller = cluster.open("poll");
+        cluster.spread(roundTripMillis);
+        far.keepOpen(1);
+        cluster.run(1000);
+        near.keepOpen(1);
+        List<String> served = new ArrayList<>();
+        for (int poll = 0; poll < 6; poll++) {
+            int before = far.completions();
+            poller.poll(timeoutMillis);
+            cluster.run(1500, () -> Stream.of(far, near).forEach(rival -> rival.keepOpen(1)));
+            served.add(far.completions() > before ? "far" : "near");
+        }
+        assertThat(poller.hears()).hasSize(6).allMatch(news -> news.endsWith("completed"));
+        return served;
+    }
+
     @Test
     void aBriefTakeGetsTheItemOfAWriterOnANearShard() {
         Lockstep cluster =
@@ -253,7 +326,7 @@ class ChurnTest {
             poller.poll(30);
         }
 
-        assumeThat(poller.taken).contains(item(2));
+        assertThat(poller.taken).containsExactly(item(1), item(2));
     }
 
     /** Then the far request must still be first for one that can wait. */

@@ -198,22 +198,38 @@ class OneInstantTest {
     @ParameterizedTest
     @ValueSource(ints = {10, 40, 70, 100, 130, 160, 190})
     void takesThatKeepExpiringAtItsOwnSinkDoNotMakeAStepMissOne(int takeAfterMillis) {
+        checkExpiringTakes(1, takeAfterMillis);
+        // A lone take stays for the round that counts on it. One that has a stand-in does not.
+        checkExpiringTakes(2, takeAfterMillis);
+    }
+
+    private static void checkExpiringTakes(int readers, int takeAfterMillis) {
         Lockstep cluster = new Lockstep("(in, out, x) { sync(in, out) lossy(in, x) }", "in=0 out=0 x=1");
         cluster.spread(30);
         Service older = cluster.open("x");
-        Service poller = cluster.open("out");
+        List<Service> pollers = IntStream.range(0, readers)
+                .mapToObj(number -> cluster.open("out", "poller " + number))
+                .toList();
+        Runnable polls = () -> {
+            for (int number = 0; number < readers; number++) {
+                Service poller = pollers.get(number);
+                poller.poll(poller.completions() == 0 ? 10 + 3 * number : 1000);
+            }
+        };
         Service writer = cluster.open("in");
-        cluster.run(100, () -> poller.poll(10));
+        cluster.run(100, polls);
         writer.put(item(1));
-        cluster.run(takeAfterMillis, () -> poller.poll(10));
+        cluster.run(takeAfterMillis, polls);
         older.take();
         cluster.run(2);
-        long refusedBefore = poller.refusals();
+        List<Long> refusedBefore = pollers.stream().map(Service::refusals).toList();
 
-        cluster.run(500, () -> poller.poll(poller.completions() == 0 ? 10 : 1000));
+        cluster.run(500, polls);
 
-        assertThat(poller.taken).containsExactly(item(1));
-        boolean servedNewerTake = poller.refusals() > refusedBefore;
+        assertThat(pollers).flatMap(poller -> poller.taken).containsExactly(item(1));
+        boolean servedNewerTake = IntStream.range(0, readers)
+                .anyMatch(number -> pollers.get(number).completions() > 0
+                        && pollers.get(number).refusals() > refusedBefore.get(number));
         assertThat(older.taken.isEmpty() && servedNewerTake).isFalse();
     }
 

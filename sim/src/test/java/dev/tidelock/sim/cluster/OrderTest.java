@@ -94,6 +94,80 @@ class OrderTest {
         assertThat(takeAll(cluster, 6)).containsExactly(1, 2, 3, 4, 5, 6);
     }
 
+    /** The reader's fragment is the root, a leaf, or between the two. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sync(old, out) sync(young, out)                           | old=1 young=0 out=0
+            sync(old, m) sync(idle, m) sync(m, out) sync(young, out)  | old=1 m=1 idle=2 young=0 out=0
+            sync(old, m) sync(idle, m) sync(m, n) sync(n, out) sync(young, out) | old=1 m=1 idle=2 n=3 young=0 out=0
+            sync(old, m) sync(m, out) sync(young, out)                | old=2 m=1 young=0 out=0
+            sync(old, out) sync(young, m) sync(idle, m) sync(m, out)  | old=1 young=2 m=2 idle=3 out=0
+            """)
+    void aNewLeaderPassesNoOlderWriter(String channels, String placement) {
+        // With no near partner, a brief take is refused until the others have been heard.
+        for (int timeoutMillis : placement.contains("young=0") ? List.of(0, 5000) : List.of(5000)) {
+            String ports = channels.contains("idle") ? "old, young, idle, out" : "old, young, out";
+            Lockstep cluster = new Lockstep("(%s) { %s }".formatted(ports, channels), placement);
+            cluster.spread(20);
+            putInTurn(cluster, "old");
+            cluster.run(500);
+
+            cluster.elect(0);
+            cluster.open("young").put(item(2));
+            Service reader = cluster.open("out");
+            cluster.run(2);
+            reader.poll(timeoutMillis);
+            cluster.run(500);
+
+            assertThat(reader.taken).containsExactly(item(1));
+        }
+    }
+
+    @Test
+    void norAnOlderReaderBehindARouter() {
+        Lockstep cluster =
+                new Lockstep("(in, old, young) { xrouter(in, o, young) sync(o, old) }", "in=0 o=0 young=0 old=1");
+        cluster.spread(80);
+        Service older = cluster.open("old");
+        older.take();
+        cluster.run(500);
+
+        cluster.elect(0);
+        cluster.open("young").take();
+        cluster.open("in").put(item(1));
+        cluster.run(500);
+
+        assertThat(older.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void aNewLeaderWaitsOnlyBrieflyForAShardThatIsDown() {
+        Lockstep cluster = new Lockstep(THREE_WRITERS, THREE_PLACES);
+        putInTurn(cluster, "far", "near");
+        cluster.host(2).paused = true;
+
+        cluster.elect(0);
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.run(320);
+
+        assertThat(reader.taken).containsExactly(item(2));
+    }
+
+    @Test
+    void aBystandersFailoverLetsNobodyPass() {
+        Lockstep cluster = new Lockstep(
+                "(old, young, idle, out) { sync(old, m) sync(idle, m) sync(m, out) sync(young, out) }",
+                "old=1 m=1 idle=2 young=0 out=0");
+        putInTurn(cluster, "old", "young");
+        cluster.run(500);
+
+        cluster.elect(2);
+        cluster.run(20);
+
+        assertThat(takeAll(cluster, 2)).containsExactly(1, 2);
+    }
+
     @ParameterizedTest
     @CsvSource({"out, 0", "out, 3", "queue, 0"})
     void takesThatComeAtOnceGetTheOldestFirst(String sink, int gapMillis) {

@@ -146,6 +146,8 @@ class PledgesTest {
         merger.runUntil(20, () -> reader.completions() == 20);
         assertThat(merger.count("early_votes")).isPositive();
         failOverAlone(merger, 1);
+        // For so long, an older writer might yet be heard of.
+        merger.run(300);
 
         merger.open("near").put(Service.item(7));
         Service again = merger.open("out", "reader");

@@ -1,0 +1,145 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Chore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps a fragment that has just begun to run, after a failover, a move or a change, from passing older requests of which it
+ * has yet to hear. It offers nothing until the fragments below it have offered. It plans nothing until an echo of its offer
+ * has come back from the root, behind the reservations and shares that the offer has led to.
+ */
+final class Introductions {
+    /** A neighbour that has not answered by then is taken to be down. It has as long as for its first vote. */
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private enum Phase {
+        UNBEGUN,
+        LISTENING,
+        ASKING,
+        OVER
+    }
+
+    private final Negotiation negotiation;
+    private final Region region;
+    private final Chore passOn;
+    private final List<Messages.Echo> echoes = new ArrayList<>(0);
+    private Phase phase;
+    private long beganNanos;
+    private List<Integer> askedPath = List.of();
+    private boolean answered;
+
+    Introductions(Negotiation negotiation) {
+        this.negotiation = negotiation;
+        this.region = negotiation.region;
+        this.passOn = new Chore(region.context.reporting::add, this::passOn);
+        this.phase = negotiation.tree.neighbours().isEmpty() ? Phase.OVER : Phase.UNBEGUN;
+    }
+
+    boolean allowOffers() {
+        return phase == Phase.ASKING || phase == Phase.OVER;
+    }
+
+    boolean areOver() {
+        return phase == Phase.OVER;
+    }
+
+    /** To be called before steps are planned. */
+    void proceed() {
+        if (areOver() || !region.part.isRunning()) {
+            return;
+        }
+        if (phase == Phase.UNBEGUN) {
+            phase = Phase.LISTENING;
+            beganNanos = region.context.nowNanos;
+            region.context.timers.after(SILENCE_NANOS, this::noteNews);
+            region.context.timers.after(LONGEST_NANOS, this::noteNews);
+        }
+        long ageNanos = region.context.nowNanos - beganNanos;
+        boolean late = ageNanos >= LONGEST_NANOS;
+        if (phase == Phase.LISTENING && (late || hasHeardAll(ageNanos))) {
+            phase = Phase.ASKING;
+            negotiation.offers.reportPieces();
+        }
+        if (phase == Phase.ASKING) {
+            if (late || answered || negotiation.tree.parent() == Tree.NO_PARENT) {
+                phase = Phase.OVER;
+            } else if (!askedPath.equals(negotiation.path())) {
+                askedPath = negotiation.path();
+                echoes.add(Messages.Echo.getDefaultInstance());
+            }
+        }
+    }
+
+    /** To be called after steps are planned, so that the echoes follow their shares. */
+    void passOnEchoes() {
+        if (!echoes.isEmpty() && allowOffers()) {
+            passOn.schedule();
+        }
+    }
+
+    /** A neighbour has spoken or gone, or time has passed. */
+    void noteNews() {
+        if (!areOver()) {
+            region.schedule();
+        }
+    }
+
+    void receive(Messages.Echo echo) {
+        if (echo.getBack() && echo.getWayBackCount() == 0) {
+            answered = true;
+        } else if (!echo.getWayBackList().contains(region.own.shard())) {
+            echoes.add(echo);
+        }
+        region.schedule();
+    }
+
+    private boolean hasHeardAll(long ageNanos) {
+        return negotiation.tree.neighbours().stream().allMatch(neighbour -> isPlaced(neighbour, ageNanos))
+                && negotiation.subtree.pieces().stream()
+                        .filter(piece -> !piece.isOwn())
+                        .flatMap(piece -> piece.ends.stream())
+                        .noneMatch(this::isHeldForPredecessor);
+    }
+
+    /** Whether it is known to be above this fragment, below it, or down. */
+    private boolean isPlaced(int neighbour, long ageNanos) {
+        return negotiation.path().contains(neighbour)
+                || negotiation.piece(neighbour) != null
+                || (ageNanos >= SILENCE_NANOS
+                        && !region.context.links.isUp(region.part.whereabouts.shardOf(neighbour)));
+    }
+
+    /** Its fragment is asking what became of an earlier leader's round, and will offer it again if that came to nothing. */
+    private boolean isHeldForPredecessor(LiveEnd end) {
+        Chain owner = end.knownOwner();
+        return owner != null && owner.shard() == region.part.self.shard() && !owner.equals(region.part.self);
+    }
+
+    private void passOn() {
+        negotiation.reservations.review();
+        int parent = negotiation.tree.parent();
+        for (Messages.Echo echo : echoes) {
+            List<Integer> way = echo.getWayBackList();
+            if (!echo.getBack() && parent != Tree.NO_PARENT) {
+                send(parent, echo.toBuilder().addWayBack(region.own.shard()));
+            } else if (!way.isEmpty()) {
+                send(
+                        way.getLast(),
+                        Messages.Echo.newBuilder().setBack(true).addAllWayBack(way.subList(0, way.size() - 1)));
+            }
+        }
+        echoes.clear();
+    }
+
+    private void send(int neighbour, Messages.Echo.Builder echo) {
+        region.send(neighbour, Messages.Message.newBuilder().setEcho(echo));
+    }
+}
