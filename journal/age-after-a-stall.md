@@ -18,7 +18,7 @@ sent on an old connection right at `SIGCONT`. So `Stops` asks whether the kernel
 **Cost.** A thread wakes every 4 ms while it has HTTP connections, and every 20 ms while it has gRPC connections. An HTTP request takes two system calls in place
 of one, and the loop reads one file in `/proc` at each tick.
 
-**What stays.** A request that is read within 10 ms of its thread's last look counts as new, and an admin call over gRPC within 50 ms. On a connection from before a
+**What stays.** A request that is read within 10 ms of its thread's last look counts as new, and an admin call over gRPC within 50 ms ([see there](put-fires-after-brief-stall.md)). On a connection from before a
 stall, a request with more behind it, or of over 32 KiB, is as old as the stall. If its name resumed meanwhile it gets 503, since nothing tells it from a stale one.
 A stopped machine was not tested.
 

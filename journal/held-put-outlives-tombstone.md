@@ -14,7 +14,6 @@ a request. So 36 of 1,500 fresh puts got 503 in `faults/request_in_move_is_super
 
 **Cost.** One of the port's tombstones.
 
-**Still open** (`faults/new_name_is_superseded.py`). At such a port, a new name's put that a paused server holds across a move gets 503. Before this fix that
-took an erasure among the tombstones. The guess is that the server, on waking, finds no copy of the old shard to vouch for the put.
+**Since replaced** by [watermarks](lost-tombstones-let-puts-in.md). This fix left three holes, and [turned a new name away](request-in-move-is-superseded.md) after a move.
 
 **Test.** `GenerationsTest.andWhenOnlyTombstonesOfResumesAreLeft`.

@@ -12,5 +12,15 @@
 
 **Test.** `ForwardingTest.norOneThatIsNewerByNextToNothing`.
 
-**Still open** (`faults/far_request_after_resume.py`). Through a server that is over 30 ms from the leader, a request that follows its `resume` at once gets 503,
-and its repeat works. Without clocks that agree, only a longer wait can tell it from a stale one, and no server knows the longest way in its cluster.
+## A far server turned the next request away
+
+**How it showed** (`faults/far_request_after_resume.py`). Through a server that was over 30 ms from the leader, a request that followed its `resume` at once got 503.
+
+**Cause.** Without clocks that agree, only a longer wait can tell it from a stale one, and no server knew the longest way in its cluster.
+
+**Fix.** Each server measures its round trip to each other site, three times (`Distances`). `resume` and `forget` wait half of the longest besides. No `resume` waits for a measurement,
+so a site that is cut off delays none. A wrong measure can cost a 503, but lets no stale request in.
+
+**Cost.** That wait, and 24 echoes from each server to each other site.
+
+**Tests.** `DistancesTest`, `ForwardingTest.aResumeIsAnsweredOnlyWhenTheFarthestServerCanTellThatItIsPast`.

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.Distances;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
@@ -15,12 +16,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
-record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower) implements Directory {
+record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower, Distances distances)
+        implements Directory {
     private static final Duration RECENT_CLAIM = Duration.ofMillis(300);
 
     @Override
@@ -62,15 +65,19 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     public OptionalInt otherShard(String connector, String port) {
         Deployment deployment = view.get().deployed(connector);
         Layout other = deployment == null ? null : deployment.other();
-        if (other == null) {
-            return OptionalInt.empty();
-        }
-        Layout.PortPlace open = other.ports().get(port);
-        if (open != null) {
-            return OptionalInt.of(open.place().shard());
-        }
-        Layout.ClosedPort closed = other.closedPorts().get(port);
-        return closed == null ? OptionalInt.empty() : OptionalInt.of(closed.shard());
+        return other == null
+                ? OptionalInt.empty()
+                : other.shardsOf(port).mapToInt(Integer::intValue).findFirst();
+    }
+
+    @Override
+    public Set<Integer> recentShards(String connector, String port) {
+        return view.whereabouts().shards(connector, port);
+    }
+
+    @Override
+    public long longestWayNanos() {
+        return distances.longestWayNanos();
     }
 
     @Override

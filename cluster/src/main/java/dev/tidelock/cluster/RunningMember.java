@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.NearestWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Bearings;
 import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.control.Distances;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.load.Meter;
@@ -96,7 +97,8 @@ final class RunningMember implements Member {
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         bearings = new Bearings(self.id(), calls, view, follower);
-        directory = new CatalogDirectory(view, leaders, copies, follower);
+        Distances distances = new Distances(self, calls);
+        directory = new CatalogDirectory(view, leaders, copies, follower, distances);
         admin = new AdminDesk(self.id(), view, follower, calls, leaders, leaderCalls);
 
         controller.serve();
@@ -114,6 +116,7 @@ final class RunningMember implements Member {
         steward.start();
         pieces.register(steward::close);
         follower.start(steward::found, steward::join);
+        distances.start(calls, view);
     }
 
     private void catchUp(List<String> servers, BooleanSupplier wanted, Runnable then) {

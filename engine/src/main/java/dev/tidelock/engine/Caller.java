@@ -13,11 +13,11 @@ public interface Caller {
     default void askAgain(long generation, long bornNanos) {}
 
     /**
-     * Ends a single request that did nothing, and came before this leader first held the generation {@code since}. If
-     * that had begun earlier still, the request may be sent again in {@code generation}, as one that {@linkplain Opening#follows follows} it.
+     * Ends a single request that did nothing, and came before this leader first held the generation. If that had begun
+     * earlier still, the request may be sent again in it.
      */
-    default void maybeSuperseded(long generation, long since, String message) {
-        failed(Problem.SUPERSEDED, message);
+    default void maybeSuperseded(long generation) {
+        failed(Problem.SUPERSEDED, Opening.IN_DOUBT);
     }
 
     /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */

@@ -13,13 +13,17 @@ import java.util.OptionalLong;
  * @param arrivedNanos for a single request, whose client knows no generation: when it reached the cluster, on the
  *     turns' clock. If its generation is not the name's, it is {@linkplain Caller#askAgain asked for again}, unless it is
  *     older than the name's.
- * @param follows for a single request, a generation that it is known to be newer than
+ * @param follows for a single request to resume, a generation that it is known to be newer than
  */
 public record Opening(boolean resume, long generation, OptionalLong arrivedNanos, long follows) {
     public static final long ANY_GENERATION = 0;
 
     /** Of a name that has been neither resumed nor erased. */
     public static final long FIRST_GENERATION = 1;
+
+    /** Why a single request ends that cannot be shown to be newer than its name's generation. */
+    public static final String IN_DOUBT =
+            "the server cannot rule out that the client has resumed or been erased since the request was sent";
 
     public Opening(boolean resume, long generation) {
         this(resume, generation, OptionalLong.empty());

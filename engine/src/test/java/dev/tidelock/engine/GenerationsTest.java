@@ -3,6 +3,7 @@ package dev.tidelock.engine;
 import static dev.tidelock.engine.Opening.ANY_GENERATION;
 import static dev.tidelock.engine.Opening.FIRST_GENERATION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.shard.CommittedState;
@@ -180,7 +181,7 @@ class GenerationsTest {
         }
 
         assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
+        assertThat(forwarded(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
     }
 
     @ParameterizedTest
@@ -202,7 +203,59 @@ class GenerationsTest {
         }
 
         assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(single(FIRST_GENERATION, restarts ? nowNanos : after).state).isEqualTo("open");
+        assertThat(forwarded(FIRST_GENERATION, restarts ? nowNanos : after).state)
+                .isEqualTo("open");
+    }
+
+    @Test
+    void andWhenAnOlderErasureHasBeenBuriedAgain() {
+        new Client("early", new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        long before = nowNanos;
+        open(new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        new Client("early", new Opening(false, ANY_GENERATION)).session.close();
+        run();
+        eraseOthers(StoredGenerations.TOMBSTONES - 1);
+        failOver();
+
+        assertThat(forwarded(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(forwarded(ANY_GENERATION, nowNanos).state).isEqualTo("open");
+    }
+
+    @Test
+    void andWhenTheNameHasStartedAnew() {
+        long before = nowNanos;
+        open(new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+        open(new Opening(false, ANY_GENERATION)).put(1);
+
+        assertThat(forwarded(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        assertThat(forwarded(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
+    }
+
+    @Test
+    void andWhenItWasHeldOnItsWayToTheLeader() {
+        open(new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+
+        assertThat(single(FIRST_GENERATION, nowNanos).state).startsWith("again");
+    }
+
+    @Test
+    void streamsThatShareANameOutlastTheLossOfTombstones() {
+        Client first = open(new Opening(false, ANY_GENERATION));
+        first.session.close();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+        Client second = open(new Opening(false, ANY_GENERATION));
+        assertThat(open(new Opening(false, first.generation)).state).isEqualTo("open");
+        failOver();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+        open(new Opening(false, ANY_GENERATION)).put(1);
+
+        assertThat(open(new Opening(false, second.generation)).state).isEqualTo("open");
     }
 
     @Test
@@ -222,7 +275,7 @@ class GenerationsTest {
 
         failOver();
         assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(single(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
+        assertThat(forwarded(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
     }
 
     @ParameterizedTest
@@ -255,7 +308,7 @@ class GenerationsTest {
         long erasure = single(FIRST_GENERATION, after).doubted;
 
         assertThat(senior.heldSince("c", erasure).orElseThrow()).isLessThanOrEqualTo(after);
-        var proven = new Opening(false, FIRST_GENERATION, OptionalLong.of(after), erasure);
+        var proven = new Opening(false, erasure, OptionalLong.of(after));
         assertThat(open(proven).state).isEqualTo("open");
 
         Client again = open(new Opening(false, ANY_GENERATION));
@@ -265,6 +318,36 @@ class GenerationsTest {
         }
         run();
         assertThat(open(proven).state).isEqualTo("SUPERSEDED");
+    }
+
+    @Test
+    void aNewNameIsAskedForAgainInAGenerationThatOtherCopiesCanDate() throws IOException {
+        eraseOthers(StoredGenerations.TOMBSTONES + 1);
+        long after = nowNanos;
+        ShardState senior = restart();
+
+        Client slowOnItsWay = single(ANY_GENERATION, nowNanos);
+
+        assertThat(slowOnItsWay.bornNanos).isGreaterThan(after);
+        assertThat(senior.heldSince("c", slowOnItsWay.generation).orElseThrow()).isLessThanOrEqualTo(after);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aShardThatAPortHasLeftCanDateItsOldGenerations() {
+        open(new Opening(true, NEW)).put(1);
+        for (int other = 0; other < 5000; other++) {
+            new Client("other-" + other, new Opening(true, ANY_GENERATION));
+        }
+        engine.admin().freeze(1, true, () -> {});
+        run();
+        assertThat(state.heldSince("c", NEW)).isPresent();
+
+        engine.admin().remove(1, () -> {});
+        run();
+
+        assertThatThrownBy(() -> assertThat(state.heldSince("c", NEW)).isPresent())
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -278,6 +361,20 @@ class GenerationsTest {
         run();
 
         assertThat(feed).matches(ended -> !ended.exists());
+    }
+
+    private void eraseOthers(int count) {
+        long last = nowNanos;
+        for (int other = 0; other < count; other++) {
+            new Client(last + "-" + other, new Opening(false, ANY_GENERATION)).session.forget();
+        }
+        run();
+    }
+
+    /** Sends the request again, as its server does, if it is asked for in a generation that is older than itself. */
+    private Client forwarded(long generation, long arrivedNanos) {
+        Client first = single(generation, arrivedNanos);
+        return first.bornNanos <= arrivedNanos ? single(first.generation, arrivedNanos) : first;
     }
 
     private Client single(long generation, long arrivedNanos) {
@@ -325,6 +422,7 @@ class GenerationsTest {
         long generation;
         long nextSeq;
         long doubted;
+        long bornNanos = Long.MAX_VALUE;
 
         Client(String name, Opening opening) {
             session = engine.open("c", "in", name, opening, this);
@@ -341,14 +439,16 @@ class GenerationsTest {
         }
 
         @Override
-        public void askAgain(long current, long bornNanos) {
+        public void askAgain(long current, long born) {
             state = "again " + current;
+            generation = current;
+            bornNanos = born;
         }
 
         @Override
-        public void maybeSuperseded(long current, long since, String message) {
-            doubted = since;
-            Caller.super.maybeSuperseded(current, since, message);
+        public void maybeSuperseded(long current) {
+            doubted = current;
+            Caller.super.maybeSuperseded(current);
         }
 
         @Override

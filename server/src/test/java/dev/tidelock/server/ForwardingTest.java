@@ -8,6 +8,7 @@ import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.Http.Answer;
+import dev.tidelock.server.api.Intakes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -23,10 +24,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An HTTP request at a server that does not lead its port. */
 class ForwardingTest {
     private static final String PUT = "{'port': 'orders/in', 'client': 'c', 'seq': 1, 'value': 7}";
+    private static final String NAME = "{'port': 'orders/in', 'client': 'c'}";
     private static final long LONG_AGO = Long.MIN_VALUE;
     private static final long JUST_NOW = Long.MAX_VALUE;
 
@@ -291,17 +295,53 @@ class ForwardingTest {
         entry.generationAgeNanos = TimeUnit.DAYS.toNanos(1);
         var _ = putAtLeader();
 
-        leader.shard.answer(caller -> caller.maybeSuperseded(70, 70, "resumed"));
+        leader.shard.answer(caller -> caller.maybeSuperseded(70));
 
         expectPut(leader);
         assertThat(leader.shard.lastOpening.generation()).isEqualTo(70);
     }
 
     @Test
+    void soDoesACopyOfAShardThatThePortLeftBeforeTheRequestWasRead() throws Exception {
+        entry.formerAgeNanos = TimeUnit.DAYS.toNanos(1);
+        var _ = putAtLeader();
+
+        leader.shard.answer(caller -> caller.maybeSuperseded(70));
+
+        expectPut(leader);
+        assertThat(leader.shard.lastOpening.generation()).isEqualTo(70);
+    }
+
+    @Test
+    void aResumeIsAnsweredOnlyWhenTheFarthestServerCanTellThatItIsPast() throws Exception {
+        entry.longestWayNanos = TimeUnit.MILLISECONDS.toNanos(400);
+        CompletableFuture<Answer> answer = http.postLater("resume", NAME);
+        var _ = leader.shard.next();
+        long begunNanos = System.nanoTime();
+
+        leader.shard.answer(caller -> caller.opened(Operation.PUT, 1, 0));
+
+        assertThat(answer.join().status()).isEqualTo(200);
+        assertThat(System.nanoTime() - begunNanos).isGreaterThan(entry.longestWayNanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"resume", "forget"})
+    void aGenerationBeginsOnlyWhenEarlierRequestsCanNoLongerSeemNewer(String method) throws Exception {
+        for (int trial = 0; trial < 10; trial++) {
+            long sentNanos = System.nanoTime();
+            var _ = http.postLater(method, NAME.replace("'c'", "'c" + trial + "'"));
+            awaitHeard("open orders/in c" + trial);
+
+            assertThat(System.nanoTime() - sentNanos).isGreaterThan(Intakes.UNSEEN_NANOS);
+        }
+    }
+
+    @Test
     void aRequestThatIsOlderThanTheGenerationAtEveryCopyStaysOut() throws Exception {
         CompletableFuture<Answer> answer = putAtLeader();
 
-        leader.shard.answer(caller -> caller.maybeSuperseded(70, 70, "resumed"));
+        leader.shard.answer(caller -> caller.maybeSuperseded(70));
 
         assertThat(answer.join().field("outcome")).isEqualTo("unknown");
         assertThat(leader.shard.heard).isEmpty();

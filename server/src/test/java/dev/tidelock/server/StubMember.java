@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class StubMember implements Member, Directory {
     static final int SHARD = 1;
 
+    private static final int FORMER_SHARD = 2;
+
     /** The ports of the connector {@code orders}, as this server knows them. */
     final Map<String, Operation> known = new ConcurrentHashMap<>(Map.of("in", Operation.PUT, "out", Operation.TAKE));
     /** The same in the catalog. */
@@ -41,6 +44,10 @@ final class StubMember implements Member, Directory {
     /** For how long its copy says that it has held any generation. */
     volatile long generationAgeNanos;
 
+    /** The same of its copy of the shard that the ports have left. */
+    volatile long formerAgeNanos;
+
+    volatile long longestWayNanos;
     volatile boolean catalogAnswers = true;
     volatile @Nullable StubMember believedLeader = this;
 
@@ -100,7 +107,9 @@ final class StubMember implements Member, Directory {
 
     @Override
     public LocalCopy copy(int id) {
-        return Reflection.newProxy(LocalCopy.class, (_, _, _) -> OptionalLong.of(generationAgeNanos));
+        return Reflection.newProxy(
+                LocalCopy.class,
+                (_, _, _) -> OptionalLong.of(id == FORMER_SHARD ? formerAgeNanos : generationAgeNanos));
     }
 
     @Override
@@ -158,6 +167,16 @@ final class StubMember implements Member, Directory {
     public @Nullable Route port(String connector, String port) {
         Operation operation = connector.equals("orders") ? known.get(port) : null;
         return operation == null ? null : new Route(SHARD, operation);
+    }
+
+    @Override
+    public Set<Integer> recentShards(String connector, String port) {
+        return Set.of(FORMER_SHARD);
+    }
+
+    @Override
+    public long longestWayNanos() {
+        return longestWayNanos;
     }
 
     @Override

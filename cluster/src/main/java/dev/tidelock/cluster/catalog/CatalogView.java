@@ -31,6 +31,7 @@ public final class CatalogView {
     private final ConcurrentMap<Span, ByteString> deltas =
             CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
     private final Sightings sightings = new Sightings();
+    private final Whereabouts whereabouts = new Whereabouts();
     // Guarded by this.
     private final NavigableMap<Long, Long> heardNanos = new TreeMap<>();
     private volatile Catalog catalog;
@@ -41,6 +42,7 @@ public final class CatalogView {
 
     public CatalogView(Catalog stored) {
         catalog = stored;
+        whereabouts.note(stored);
         heardNanos.put(stored.version(), System.nanoTime());
     }
 
@@ -57,6 +59,10 @@ public final class CatalogView {
 
     public Sightings sightings() {
         return sightings;
+    }
+
+    public Whereabouts whereabouts() {
+        return whereabouts;
     }
 
     public boolean known() {
@@ -149,6 +155,7 @@ public final class CatalogView {
                 return;
             }
             catalog = next;
+            whereabouts.note(next);
             heardNanos.put(next.version(), System.nanoTime());
             if (heardNanos.size() > DATED_VERSIONS) {
                 heardNanos.pollFirstEntry();

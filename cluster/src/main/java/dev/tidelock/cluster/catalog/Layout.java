@@ -126,6 +126,15 @@ public record Layout(
         return parts.stream().filter(part -> part.shard() == shard).findAny().orElse(null);
     }
 
+    /** Where the port runs, and where it keeps outcomes in a direction that is closed. */
+    public Stream<Integer> shardsOf(String port) {
+        return Stream.concat(
+                Stream.ofNullable(ports.get(port)).map(open -> open.place().shard()),
+                Stream.of(Operation.values())
+                        .flatMap(operation -> Stream.ofNullable(closedPort(port, operation)))
+                        .map(ClosedPort::shard));
+    }
+
     /** Without an operation, a port of either direction counts. */
     public boolean hasPort(String name, @Nullable Operation operation) {
         PortPlace port = ports.get(name);

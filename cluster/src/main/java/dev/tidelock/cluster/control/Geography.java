@@ -115,7 +115,7 @@ final class Geography {
         return both;
     }
 
-    private static long roundTripNanos(Calls calls, String server) {
+    static long roundTripNanos(Calls calls, String server) {
         return LongStream.generate(() -> {
                     long sentNanos = System.nanoTime();
                     var _ = calls.call(server, ECHO, true, PATIENCE);

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.control.Arrivals.Arrival;
 import java.util.List;
@@ -20,6 +21,17 @@ class ArrivalsTest {
         assertThat(arrivals.hasLater("name0", at(9))).isTrue();
         assertThat(arrivals.hasLater("other", at(9))).isTrue();
         assertThat(arrivals.hasLater("other", at(11))).isFalse();
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aCallIsOvertakenByOneThatCameJustAfterIt() {
+        var arrivals = new Arrivals(List.of(), _ -> 0);
+
+        arrivals.add("queue", new Arrival(TimeUnit.MILLISECONDS.toNanos(40), null));
+
+        assertThatThrownBy(() -> assertThat(arrivals.hasLater("queue", at(0))).isTrue())
+                .isInstanceOf(AssertionError.class);
     }
 
     private static Arrival at(long seconds) {

@@ -18,6 +18,10 @@ import dev.tidelock.engine.turn.Context;
  *
  * <p>An erasure begins a negative generation. A tombstone keeps the generation of a name that has no ledger, and another
  * keeps each that was replaced, so that a late attempt to begin it fails.
+ *
+ * <p>Tombstones are pushed out in the order of their burial, which says nothing of their ages. So some are
+ * <i>watermarks</i>: generations of nobody, which begin as they are buried. A watermark is newer than all that has gone,
+ * and once any has, a name that the port does not know is in the oldest watermark that is left.
  */
 final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
@@ -27,70 +31,75 @@ final class Generations {
     private final Context context;
     private final StoredGenerations stored;
 
-    /** By when every generation had begun that went with its tombstone. */
-    private long lostNanos;
-
-    /** An erasure that came after all of those, if one is known. */
-    private long lostBefore;
-
     Generations(PortEnd port) {
         this.port = port;
         this.context = port.region.context;
         this.stored = port.store.generations();
-        Effect.Tombstone witness = stored.erasureAfterDisplaced();
-        lostNanos = witness == null ? Long.MIN_VALUE : began(witness);
-        lostBefore = witness == null ? ANY_GENERATION : witness.generation();
         port.region.part.account.countTombstones(stored.tombstones());
     }
 
-    /** Whether the session may open. If not, it has been ended. */
-    boolean admit(PortSession session, String client, Opening opening) {
-        long current = of(client);
+    /** Whether the session may open, given the generation {@linkplain #of(String) of} its name. If not, it has been ended. */
+    boolean admit(PortSession session, String client, long current, Opening opening) {
         long shown = opening.generation();
-        boolean single = opening.arrivedNanos().isPresent();
-        long arrivedNanos = opening.arrivedNanos().orElse(Long.MAX_VALUE);
-        long bornNanos = current != FIRST_GENERATION
-                ? context.births.of(current)
-                : port.existingLane(client) == null ? lostNanos : Long.MIN_VALUE;
-        boolean vouched =
-                shown == current || (opening.resume() && (current == FIRST_GENERATION || opening.follows() == current));
-        long since = current == FIRST_GENERATION ? lostBefore : current;
-        boolean stale;
-        if (current == FIRST_GENERATION) {
-            stale = arrivedNanos < bornNanos && (since == ANY_GENERATION || opening.follows() != since);
-        } else if (vouched) {
-            stale = false;
-        } else if (single) {
-            stale = arrivedNanos < bornNanos;
-        } else {
-            stale = !opening.resume() && shown != ANY_GENERATION;
-        }
-        if (stale && single && since != ANY_GENERATION && !context.births.isOwn(since)) {
-            session.endWith(caller -> caller.maybeSuperseded(current, since, reason(current)));
+        if (opening.resume() && shown != ANY_GENERATION && stored.tombstone(key(client, shown)) != null) {
+            dismiss(session, current, opening);
             return false;
         }
-        if (stale || (opening.resume() && shown != ANY_GENERATION && stored.tombstone(key(client, shown)) != null)) {
-            boolean erased = current < 0 && !single;
-            session.fail(erased ? Problem.FORGOTTEN : Problem.SUPERSEDED, reason(current));
-            return false;
+        if (opening.arrivedNanos().isPresent()) {
+            return admitSingle(session, current, opening);
         }
-        if (single && !vouched) {
-            session.askAgain(current, bornNanos, current == FIRST_GENERATION);
+        if (!opening.resume() && !isPristine(current) && !continues(shown, current)) {
+            dismiss(session, current, opening);
             return false;
         }
         return true;
     }
 
+    private boolean admitSingle(PortSession session, long current, Opening opening) {
+        boolean first = current == FIRST_GENERATION;
+        if (opening.generation() == current || (opening.resume() && (first || opening.follows() == current))) {
+            return true;
+        }
+        long bornNanos = first ? Long.MIN_VALUE : context.births.of(current);
+        if (opening.arrivedNanos().orElseThrow() >= bornNanos) {
+            session.askAgain(current, bornNanos, first);
+        } else if (context.births.isOwn(current)) {
+            session.fail(Problem.SUPERSEDED, Opening.IN_DOUBT);
+        } else {
+            session.endWith(caller -> caller.maybeSuperseded(current));
+        }
+        return false;
+    }
+
+    private static void dismiss(PortSession session, long current, Opening opening) {
+        if (current < 0 && !isPristine(current)) {
+            session.fail(
+                    opening.arrivedNanos().isPresent() ? Problem.SUPERSEDED : Problem.FORGOTTEN,
+                    "the client has been erased");
+        } else {
+            session.fail(Problem.SUPERSEDED, "the client has resumed on another connection");
+        }
+    }
+
+    /** Whether a stream that shows one generation belongs to the other. */
+    static boolean continues(long shown, long current) {
+        return shown == ANY_GENERATION || shown == current || (isPristine(shown) && isPristine(current));
+    }
+
+    /** Whether no resume or erasure of the name is known. */
+    private static boolean isPristine(long generation) {
+        return generation == FIRST_GENERATION || StoredGenerations.isWatermark(generation);
+    }
+
     /** Gives an admitted session's lane its generation. Returns whether that ends the lane's other sessions. */
-    boolean enter(ClientLane lane, Opening opening) {
-        long current = of(lane.ledger.client());
+    boolean enter(ClientLane lane, long current, Opening opening) {
         long shown = opening.generation();
         if (opening.resume() && shown != current) {
             begin(lane, shown == ANY_GENERATION ? unique() : shown);
             return true;
         }
         // Where the tombstone has gone, the first session to come back says what it was.
-        set(lane, current == FIRST_GENERATION && shown != ANY_GENERATION ? shown : current);
+        set(lane, continues(shown, current) ? current : shown);
         return false;
     }
 
@@ -105,22 +114,22 @@ final class Generations {
 
     /** The lane is about to go. */
     void keep(ClientLane lane) {
-        if (of(lane) != FIRST_GENERATION) {
+        if (!isPristine(of(lane))) {
             bury(key(lane.ledger.client(), ANY_GENERATION), of(lane));
         }
     }
 
-    private long of(String client) {
+    /** To be asked before the name is given a lane. */
+    long of(String client) {
         ClientLane lane = port.existingLane(client);
         if (lane != null && (of(lane) != FIRST_GENERATION || lane.position() > 1)) {
             return of(lane);
         }
         Effect.Tombstone tombstone = stored.tombstone(key(client, ANY_GENERATION));
-        return tombstone == null ? FIRST_GENERATION : tombstone.generation();
-    }
-
-    private long began(Effect.Tombstone tombstone) {
-        return Math.min(context.births.of(tombstone.generation()), context.nowNanos);
+        if (tombstone != null) {
+            return tombstone.generation();
+        }
+        return lane == null ? stored.ofStrangers() : FIRST_GENERATION;
     }
 
     private void begin(ClientLane lane, long generation) {
@@ -142,27 +151,23 @@ final class Generations {
     private void bury(long key, long generation) {
         LivePart part = port.region.part;
         int before = stored.tombstones();
-        int most = part.budget.hasRoomForTombstone() ? StoredGenerations.TOMBSTONES : ASSURED_TOMBSTONES;
-        if (before >= most && stored.tombstone(key) == null) {
-            Effect.Tombstone oldest = stored.oldestTombstone();
-            if (oldest.generation() != FIRST_GENERATION && !stored.isOfLedger(oldest.generation())) {
-                lostNanos = Math.max(lostNanos, began(oldest));
-                lostBefore = ANY_GENERATION;
-            }
-            if (before < StoredGenerations.TOMBSTONES) {
-                part.write(new Effect.Tombstone(port.store.index(), 0, StoredGenerations.PUSH_OUT));
-            }
+        if (before >= ASSURED_TOMBSTONES
+                && before < StoredGenerations.TOMBSTONES
+                && !part.budget.hasRoomForTombstone()
+                && stored.tombstone(key) == null) {
+            part.write(new Effect.Tombstone(port.store.index(), 0, StoredGenerations.PUSH_OUT));
         }
         part.write(new Effect.Tombstone(port.store.index(), key, generation));
         part.account.countTombstones(stored.tombstones() - before);
-        if (stored.mayHaveDisplaced() && stored.erasureAfterDisplaced() == null) {
-            // The next leader dates the lost tombstones by an erasure, so there is always one, if only of nobody.
-            long erasure = -unique();
-            context.births.noteOwn(erasure);
-            bury(key("", erasure), erasure);
+        if (stored.tombstones() >= ASSURED_TOMBSTONES / 2 && !stored.hasWatermarkInNewerHalf()) {
+            // It is written long before it is needed, so that it is then older than any fresh request.
+            long watermark = -(unique() | 1);
+            context.births.noteOwn(watermark);
+            bury(key("", watermark), watermark);
         }
     }
 
+    /** An even number. */
     private long unique() {
         return context.journal.newStepId(false);
     }
@@ -174,13 +179,5 @@ final class Generations {
                 .putString(client, UTF_8)
                 .hash()
                 .asLong();
-    }
-
-    private static String reason(long current) {
-        return current < 0
-                ? "the client has been erased"
-                : current == FIRST_GENERATION
-                        ? "the client may have been erased since the request was sent"
-                        : "the client has resumed on another connection";
     }
 }

@@ -64,7 +64,8 @@ public final class PortSession implements Session {
     }
 
     public void open(PortEnd port, String client, Opening opening) {
-        if (!port.generations.admit(this, client, opening)) {
+        long current = port.generations.of(client);
+        if (!port.generations.admit(this, client, current, opening)) {
             return;
         }
         ClientLane opened = port.laneOf(client);
@@ -76,7 +77,7 @@ public final class PortSession implements Session {
                             : "the shard has no memory for another client; collect those that are gone");
             return;
         }
-        if (port.generations.enter(opened, opening)) {
+        if (port.generations.enter(opened, current, opening)) {
             opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
             opened.withdrawDetached();
         }

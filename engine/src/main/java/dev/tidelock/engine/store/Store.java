@@ -78,21 +78,23 @@ public final class Store {
                 requireNonNull(selected).apply(effect);
             }
             case Effect.Generation next -> {
-                births.note(next.generation());
+                if (!generationsAt(next.end()).holds(next.generation())) {
+                    births.note(next.generation());
+                }
                 requireNonNull(selected).apply(effect);
             }
             case Effect.Tombstone stone -> {
-                if (!requireNonNull(selected)
-                        .ends()
-                        .get(stone.end())
-                        .generations()
-                        .isOfLedger(stone.generation())) {
+                if (!generationsAt(stone.end()).isOfLedger(stone.generation())) {
                     births.note(stone.generation());
                 }
-                selected.apply(effect);
+                requireNonNull(selected).apply(effect);
             }
             default -> requireNonNull(selected).apply(effect);
         }
+    }
+
+    private StoredGenerations generationsAt(int end) {
+        return requireNonNull(selected).ends().get(end).generations();
     }
 
     /** A copy that shares only immutable objects with this store. */

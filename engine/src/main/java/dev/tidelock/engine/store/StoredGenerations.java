@@ -8,6 +8,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The generations of one port's clients: of each that has a ledger, and the latest tombstones. */
@@ -50,22 +52,26 @@ public final class StoredGenerations {
         return tombstones.size();
     }
 
-    public Effect.Tombstone oldestTombstone() {
-        return tombstones.getFirst();
+    /** Erasures are the even negative generations, and watermarks the odd ones. */
+    public static boolean isWatermark(long generation) {
+        return generation < 0 && (generation & 1) == 1;
     }
 
-    public boolean mayHaveDisplaced() {
-        return tombstones.size() >= TOMBSTONES || pushedOut != null;
+    /** The generation of a name with neither ledger nor tombstone. It is newer than all that have been pushed out. */
+    public long ofStrangers() {
+        return tombstones.size() < TOMBSTONES && pushedOut == null
+                ? Opening.FIRST_GENERATION
+                : watermarks(tombstones.stream()).findFirst().orElse(Opening.FIRST_GENERATION);
     }
 
-    /** The first erasure since the tombstones that have been pushed out, if any may have been. */
-    public Effect.@Nullable Tombstone erasureAfterDisplaced() {
-        return !mayHaveDisplaced()
-                ? null
-                : tombstones.stream()
-                        .filter(tombstone -> tombstone.generation() < 0)
-                        .findFirst()
-                        .orElse(null);
+    public boolean hasWatermarkInNewerHalf() {
+        return watermarks(tombstones.reversed().stream().limit(tombstones.size() / 2))
+                .findAny()
+                .isPresent();
+    }
+
+    private static LongStream watermarks(Stream<Effect.Tombstone> among) {
+        return among.mapToLong(Effect.Tombstone::generation).filter(StoredGenerations::isWatermark);
     }
 
     boolean hasTombstones() {

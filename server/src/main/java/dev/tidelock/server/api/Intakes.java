@@ -1,5 +1,6 @@
 package dev.tidelock.server.api;
 
+import dev.tidelock.net.Sockets;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -8,6 +9,11 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Makes the {@link Intake} of each of a listener's connections. */
 public final class Intakes {
+    private static final Duration EXACT_PERIOD = Duration.ofMillis(4);
+
+    /** An {@linkplain #exact exact} date may be so much too late: by a wait that it does not see, and by the kernel's coarse clock. */
+    public static final long UNSEEN_NANOS = Pulse.lagNanos(EXACT_PERIOD) + Sockets.JIFFY_NANOS;
+
     private final Liveness liveness;
     private final Duration period;
     private final boolean exact;
@@ -21,7 +27,7 @@ public final class Intakes {
 
     /** It sees any wait of over 10 ms. */
     public static Intakes exact(Liveness liveness) {
-        return new Intakes(liveness, Duration.ofMillis(4), true);
+        return new Intakes(liveness, EXACT_PERIOD, true);
     }
 
     /** It sees any wait of over 50 ms, and costs a busy connection next to nothing. */

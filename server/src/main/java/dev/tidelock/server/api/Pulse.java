@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class Pulse {
     private final EventExecutor thread;
     private final long periodNanos;
+    private final long lagNanos;
     private int connections;
     private boolean beating;
     private long beatNanos = System.nanoTime();
@@ -18,6 +19,7 @@ final class Pulse {
 
     Pulse(EventExecutor thread, Duration period) {
         periodNanos = period.toNanos();
+        lagNanos = lagNanos(period);
         this.thread = thread;
     }
 
@@ -28,7 +30,11 @@ final class Pulse {
 
     /** While the thread runs freely, its last sweep is no older than this. */
     long lagNanos() {
-        return 5 * periodNanos / 2;
+        return lagNanos;
+    }
+
+    static long lagNanos(Duration period) {
+        return 5 * period.toNanos() / 2;
     }
 
     void join() {

@@ -14,6 +14,7 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Intakes;
 import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.Pass;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The HTTP methods of a port. Each is translated to a request of the gRPC protocol, and its response back. */
@@ -35,8 +37,8 @@ final class PortRoutes {
     private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
     private static final long KEPT_PER_PAGE = 20;
 
-    /** A request seems older than it is by its server's distance from the leader, and by the kernel's coarse clock. */
-    private static final long DOUBT_MILLIS = 30;
+    /** A request seems older than it is by the kernel's coarse clock and by queues, besides its server's distance from the leader. */
+    private static final long DOUBT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private static final Map<String, Method> METHODS = Map.of(
             "put", new Method(Call::put, "seq", "done", "value", "valueBase64"),
@@ -117,23 +119,28 @@ final class PortRoutes {
         }
 
         CompletableFuture<Reply> forget() {
-            return aged(Cancellable.recover(
+            return newGeneration(() -> Cancellable.recover(
                     Cancellable.map(carry(request(false).setForget(true)), _ -> forgotten()),
                     Failure.FORGOTTEN,
                     _ -> forgotten()));
         }
 
         CompletableFuture<Reply> resume() {
-            return Cancellable.compose(aged(carry(request(true))), response -> later().page(response.getOpened()));
+            return Cancellable.compose(
+                    newGeneration(() -> carry(request(true))), response -> later().page(response.getOpened()));
         }
 
-        /** Lets a new generation grow older than any doubt about the age of the client's next request. */
-        private <T> CompletableFuture<T> aged(CompletableFuture<T> begun) {
-            return Cancellable.compose(begun, result -> {
-                var later = new CompletableFuture<T>();
-                var _ = asker.thread().schedule(() -> later.complete(result), DOUBT_MILLIS, TimeUnit.MILLISECONDS);
-                return later;
-            });
+        /** Keeps a generation's beginning clear of any doubt about the ages of the client's last request and its next. */
+        private <T> CompletableFuture<T> newGeneration(Supplier<CompletableFuture<T>> begin) {
+            return Cancellable.compose(
+                    Cancellable.compose(pause(Intakes.UNSEEN_NANOS), _ -> begin.get()),
+                    result -> Cancellable.map(pause(DOUBT_NANOS + forwarder.longestWayNanos()), _ -> result));
+        }
+
+        private CompletableFuture<Boolean> pause(long nanos) {
+            var over = new CompletableFuture<Boolean>();
+            var _ = asker.thread().schedule(() -> over.complete(true), nanos, TimeUnit.NANOSECONDS);
+            return over;
         }
 
         /** A `done` may take some of the page away before it is read. Then all is read again. */

@@ -6,6 +6,7 @@ import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
@@ -86,21 +87,16 @@ final class Answers implements Caller {
         long ageNanos =
                 Math.max(0, LongMath.saturatedSubtract(Ticker.systemTicker().nanoTime(), bornNanos));
         urgentResponse(0)
-                .setError(
-                        Failure.SUPERSEDED
-                                .error("the client has resumed or been erased since the request was sent")
-                                .toBuilder()
-                                .setGeneration(current)
-                                .setGenerationAgeNanos(ageNanos));
+                .setError(Failure.SUPERSEDED.error(Opening.IN_DOUBT).toBuilder()
+                        .setGeneration(current)
+                        .setGenerationAgeNanos(ageNanos));
         failed = true;
     }
 
     @Override
-    public void maybeSuperseded(long current, long since, String message) {
+    public void maybeSuperseded(long current) {
         urgentResponse(0)
-                .setError(Failure.SUPERSEDED.error(message).toBuilder()
-                        .setGeneration(current)
-                        .setOnlyAfter(since));
+                .setError(Failure.SUPERSEDED.error(Opening.IN_DOUBT).toBuilder().setOnlyAfter(current));
         failed = true;
     }
 

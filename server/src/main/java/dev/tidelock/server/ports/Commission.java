@@ -81,13 +81,6 @@ record Commission(PortClient client, Batch batch, long ticket, long arrivedNanos
                 : inGeneration(generation);
     }
 
-    /** It is known to have come after {@code since} began, which stands for all that came before {@code generation}. */
-    Commission after(long generation, long since) {
-        Commission next = after(generation);
-        return next.with(
-                next.batch.request().getOpen().toBuilder().setFollows(since).build());
-    }
-
     private Commission with(Open open) {
         return new Commission(
                 PortClient.admit(open, client.grants()), batch.withOpen(open), ticket, arrivedNanos, withdraws);

@@ -222,23 +222,22 @@ final class Errand {
             locate();
         } else if (mayBeNanos <= offer.getGenerationAgeNanos() && ++offers < MOST_OFFERS) {
             locate();
-        } else if (offer.getGeneration() == Opening.FIRST_GENERATION) {
-            result.completeExceptionally(Failure.UNAVAILABLE.because(offer.getMessage()));
         } else {
             appeal(offer, offer.getGeneration());
         }
     }
 
     /** The leader could not show that the generation is older than the request. Another copy may. */
-    private void appeal(Error doubt, long since) {
-        forwarder.generations().learn(commission.client(), doubt.getGeneration());
+    private void appeal(Error doubt, long generation) {
+        forwarder.generations().learn(commission.client(), generation);
         obstacle = doubt.getMessage();
+        shards.addAll(ports.recentShards(commission.client()));
         var _ = forwarder
-                .precedes(since, commission, shards)
+                .precedes(generation, commission, shards)
                 .thenAcceptAsync(
                         older -> {
                             if (older) {
-                                commission = commission.after(doubt.getGeneration(), since);
+                                commission = commission.after(generation);
                                 locate();
                             } else {
                                 result.completeExceptionally(Failure.UNAVAILABLE.because(doubt.getMessage()));

@@ -89,6 +89,11 @@ public final class Forwarder {
                 .build();
     }
 
+    /** So much later than this server, another may hear from a leader. */
+    public long longestWayNanos() {
+        return ports.longestWayNanos();
+    }
+
     KnownGenerations generations() {
         return generations;
     }

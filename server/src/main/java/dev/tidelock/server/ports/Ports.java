@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -189,6 +190,14 @@ public final class Ports {
 
     OptionalInt otherShard(PortClient client) {
         return directory.otherShard(client.connector(), client.port());
+    }
+
+    Set<Integer> recentShards(PortClient client) {
+        return directory.recentShards(client.connector(), client.port());
+    }
+
+    long longestWayNanos() {
+        return directory.longestWayNanos();
     }
 
     void doubt(int shard) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidelock.net.ServerLoop;
@@ -23,10 +24,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,17 +48,17 @@ class IntakeTest {
     private final Socket client = new Socket();
 
     private void connect(Intakes intakes) throws Exception {
-        connect(intakes, _ -> {});
+        connect(intakes::of, _ -> {});
     }
 
-    private void connect(Intakes intakes, Consumer<Channel> beforeActive) throws Exception {
+    private void connect(Function<Channel, Intake> intakes, Consumer<Channel> beforeActive) throws Exception {
         Channel listener = new ServerBootstrap()
                 .group(threads)
                 .channelFactory(Sockets.LISTENERS)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Intake intake = intakes.of(channel);
+                        Intake intake = intakes.apply(channel);
                         channel.pipeline().addLast(intake, new LineBasedFrameDecoder(100), new Lines(intake));
                         accepted.complete(channel);
                         beforeActive.accept(channel);
@@ -160,7 +163,7 @@ class IntakeTest {
 
     @Test
     void aGreetingDoesNotMakeAConnectionNewer() throws Exception {
-        connect(Intakes.rough(network.liveness()), channel -> {
+        connect(Intakes.rough(network.liveness())::of, channel -> {
             woken.join();
             var _ = channel.writeAndFlush(Unpooled.copiedBuffer("settings", US_ASCII));
         });
@@ -169,6 +172,25 @@ class IntakeTest {
         woken.complete(true);
 
         assertThat(nextDate()).isLessThan(overtakenNanos);
+    }
+
+    /**
+     * Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. The pulse is so
+     * slow that this stall is a brief one.
+     */
+    @Test
+    void aBriefStallDoesNotMakeARequestNewer() throws Exception {
+        connect(
+                channel -> new Intake(
+                        channel, () -> new Pulse(channel.eventLoop(), Duration.ofDays(1)), network.liveness(), true),
+                _ -> {});
+        stall();
+        send("put\n");
+        long resumedNanos = pause();
+        woken.complete(true);
+
+        long date = nextDate();
+        assertThatThrownBy(() -> assertThat(date).isLessThan(resumedNanos)).isInstanceOf(AssertionError.class);
     }
 
     private void stall() {

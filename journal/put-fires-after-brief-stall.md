@@ -1,0 +1,24 @@
+# A put fired after `resume`, at a server that stalled for 4 ms
+
+**Found by** the developers, as what [the dating of requests](age-after-a-stall.md) left (`faults/put_fires_after_brief_stall.py`).
+
+**How it showed.** A follower was paused for 4 ms and sent a put, and its client resumed at the leader. In 125 of 200 trials the resume called the `seq` unused, and the put then fired.
+
+**Cause.** A request that is read within 10 ms of its thread's last look counts as new. The kernel's clock is too coarse to say more.
+
+**Fix.** `resume` and `forget` over HTTP wait 20 ms before they begin, which is the most that a date can be too late. An earlier request then acts before them, or is surely older.
+
+**Cost.** Those 20 ms. Of two resumes of one name within them, the second may get 503.
+
+**Test.** `ForwardingTest.aGenerationBeginsOnlyWhenEarlierRequestsCanNoLongerSeemNewer`.
+
+**Still open**, each with a test that is expected to fail.
+
+| What | Test |
+|---|---|
+| An HTTP request that was held for under 20 ms can act after a `resume` or `forget` of its name over gRPC. | `IntakeTest.aBriefStallDoesNotMakeARequestNewer` |
+| An admin call can act after one that came under 50 ms later. Over gRPC, a stall of 50 ms more goes unseen. | `ArrivalsTest.aCallIsOvertakenByOneThatCameJustAfterIt` |
+
+If dates are uncertain by some time, and a resume takes less, then a request from just before it and one from just after it can get the same date. Either the first acts, or the second is
+turned away. So the only full cure is for the later call to last that long. That is 20 ms for every session that a library opens, though few names are used over both gRPC and HTTP,
+and 100 ms for every admin change. Neither was built.
