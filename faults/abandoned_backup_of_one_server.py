@@ -9,48 +9,26 @@ or got items 4 to 6. `--control` gives s3 Monday's folder.
 
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say
+from cluster import QUEUE, Verdict, options, run
+from histories import Histories
 
 OPTIONS = options(way=("change", "put"), control=False)
-ITEMS = [1, 2, 3, 7, 8, 9]
 
 
 def case() -> Verdict:
-    with BackedUp(heap="256m") as cluster:
-
-        def start() -> None:
-            cluster.launch_all(SEEDS)
-            require(cluster.becomes_healthy(3), cluster.waits())
-
-        def put(*items: int) -> None:
-            for seq, item in enumerate(items, 1):
-                cluster.put("q/in", f"w{items[0]}", seq, item).check()
-
-        start()
-        cluster.deploy("q", QUEUE, cluster.site_of(2))
-        put(1, 2, 3)
-        cluster.stop_all()
-        cluster.back_up("monday")
-        start()
+    with Histories(heap="256m") as cluster:
+        cluster.begin()
+        cluster.live_monday()
+        cluster.begin()
         if OPTIONS.way == "change":
             cluster.try_deploy("q", QUEUE.replace("1000", "2000"), "--yes", rules=cluster.site_of(2)).check()
         else:
-            put(4, 5, 6)
-        cluster.stop_all()
-        cluster.back_up("tuesday")
-        for server in SEEDS:
-            cluster.put_back("monday", server)
-        start()
-        put(7, 8, 9)
-        cluster.stop(2)
-        cluster.put_back("monday" if OPTIONS.control else "tuesday", 2)
-        cluster.launch_all([2])
+            cluster.put_all(4, 5, 6)
+        cluster.abandon_tuesday()
+        cluster.begin()
+        cluster.revive("monday" if OPTIONS.control else "tuesday", together=False)
         time.sleep(10)
-        say("healthy:", cluster.becomes_healthy(3, 10), cluster.waits())
-        got, last = cluster.drain("q/out", patience=5)
-        say("the last take:", last)
-        return got == ITEMS, f"{ITEMS} were acknowledged, and {got} taken"
+        return cluster.verdict(10)
 
 
 run(case)

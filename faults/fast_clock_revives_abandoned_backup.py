@@ -7,66 +7,29 @@ run that is given up, and with `--together` all servers restart as s3 gets its b
 8, 9. `--control` has all clocks right. It needs libfaketime.
 """
 
-import os
 import time
-from pathlib import Path
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say
+from cluster import Verdict, options, run
+from histories import Histories
 
 OPTIONS = options(when=("first", "tuesday"), together=False, control=False)
-ITEMS = [1, 2, 3, 7, 8, 9]
-AHEAD = {
-    "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), "")),
-    "FAKETIME": "+1d",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-    "NO_FAKE_STAT": "1",
-}
+AHEAD = "" if OPTIONS.control else "+1d"
 
 
 def case() -> Verdict:
-    require(AHEAD["LD_PRELOAD"], "libfaketime is not installed")
-    with BackedUp(heap="256m") as cluster:
-
-        def start(*ahead: int) -> None:
-            for server in SEEDS:
-                os.environ.update(AHEAD if server in ahead and not OPTIONS.control else {})
-                cluster.launch_all([server])
-                for name in AHEAD:
-                    os.environ.pop(name, None)
-            require(cluster.becomes_healthy(3), cluster.waits())
-
-        def put(*items: int) -> None:
-            for seq, item in enumerate(items, 1):
-                cluster.put("q/in", f"w{items[0]}", seq, item).check()
-
+    with Histories(heap="256m") as cluster:
         if OPTIONS.when == "first":
-            start(*SEEDS)
+            cluster.begin(AHEAD)
             cluster.stop_all()
-        start()
-        cluster.deploy("q", QUEUE, cluster.site_of(2))
-        put(1, 2, 3)
-        cluster.stop_all()
-        cluster.back_up("monday")
-        start(*SEEDS * (OPTIONS.when == "tuesday"))
-        put(4, 5, 6)
-        cluster.stop_all()
-        cluster.back_up("tuesday")
-        for server in SEEDS:
-            cluster.put_back("monday", server)
-        start()
-        put(7, 8, 9)
-        restarted = SEEDS if OPTIONS.together else [2]
-        for server in restarted:
-            cluster.stop(server)
-        cluster.put_back("tuesday", 2)
-        cluster.launch_all(restarted)
+        cluster.begin()
+        cluster.live_monday()
+        cluster.begin(AHEAD if OPTIONS.when == "tuesday" else "")
+        cluster.put_all(4, 5, 6)
+        cluster.abandon_tuesday()
+        cluster.begin()
+        cluster.revive("tuesday", OPTIONS.together)
         time.sleep(10)
-        say("healthy:", cluster.becomes_healthy(3, 10), cluster.waits())
-        got, last = cluster.drain("q/out", patience=5)
-        say("the last take:", last)
-        return got == ITEMS, f"{ITEMS} were acknowledged, and {got} taken"
+        return cluster.verdict(10)
 
 
 run(case)
