@@ -10,6 +10,9 @@ Beside that, any change of the pieces in a view lifted all its reservations unti
 **Fix.** `Introductions`: a fragment that begins to run offers nothing until those below it have offered, and plans nothing until an echo is back from the root. A move or a change begins a fragment
 in the same way, and routers are served by the same planner. Reservations are renewed in the turn in which the pieces change.
 
+**A flaw in the first version.** Its tests all had the reader at the root, by mistake. With a fragment between the reader and the root, that one served the younger writer as soon as it was offered.
+Below such a parent, the ends are offered as blocked until the echo is back.
+
 | Design | Verdict |
 |---|---|
 | Wait only at the root, which knows its rank | It misses an older writer above the reader. |
@@ -21,6 +24,6 @@ in the same way, and routers are served by the same planner. Reservations are re
 **A test that changed.** `PledgesTest.aLocalStepDoesNotWaitForTheCoordinatorOfStepsThatAreOver` wanted a step 10 ms after a failover, with the shard above silent. No leader can tell by then whether an older
 writer waits there. The requests now come 300 ms later, and still have 10 ms. The bug that it guards against was a wait without end.
 
-**Cost.** A region that spans shards makes its first step after two or three round trips, 300 ms if a neighbour is down, and 700 ms at most. The peer protocol has a new message.
+**Cost.** A region that spans shards makes its first step after two or three round trips, or more in a deep tree, 300 ms if a neighbour is down, and 700 ms at most. The peer protocol has a new message.
 
 **Still open** (`--fault change`). A change ends the requests at ports that save none, and their repeats race. A part cannot wait for a repeat of which it knows nothing. It showed in 1 of 8 steps.

@@ -47,6 +47,11 @@ final class Introductions {
         return phase == Phase.ASKING || phase == Phase.OVER;
     }
 
+    /** A parent that is not the root could give them to a younger request before the root has reserved them. */
+    boolean hideEnds() {
+        return !areOver() && negotiation.path().size() > 2;
+    }
+
     boolean areOver() {
         return phase == Phase.OVER;
     }
@@ -71,6 +76,7 @@ final class Introductions {
         if (phase == Phase.ASKING) {
             if (late || answered || negotiation.tree.parent() == Tree.NO_PARENT) {
                 phase = Phase.OVER;
+                negotiation.offers.reportBlockedEnds();
             } else if (!askedPath.equals(negotiation.path())) {
                 askedPath = negotiation.path();
                 echoes.add(Messages.Echo.getDefaultInstance());

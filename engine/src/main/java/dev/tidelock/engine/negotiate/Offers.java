@@ -78,6 +78,12 @@ final class Offers {
         send.schedule();
     }
 
+    void reportBlockedEnds() {
+        for (Piece piece : negotiation.subtree.pieces()) {
+            piece.ends.stream().filter(end -> end.offeredBlocked).forEach(this::report);
+        }
+    }
+
     void withdraw(Piece piece) {
         if (piece.offered) {
             piece.offered = false;
@@ -182,7 +188,7 @@ final class Offers {
         Messages.EndOffer.Builder offer = Messages.EndOffer.newBuilder()
                 .setShard(end.piece.shard())
                 .setEnd(end.index)
-                .setBlocked(end.isBlocked() && !end.isBlockedBriefly())
+                .setBlocked((end.isBlocked() && !end.isBlockedBriefly()) || negotiation.introductions.hideEnds())
                 .setCertain(end.isCertain())
                 .setWanted(end.definition.lossy() && end.isWanted())
                 .setBusy(end.busy);

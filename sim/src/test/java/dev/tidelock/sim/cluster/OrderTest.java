@@ -94,20 +94,19 @@ class OrderTest {
         assertThat(takeAll(cluster, 6)).containsExactly(1, 2, 3, 4, 5, 6);
     }
 
-    /** The reader's fragment is the root, a leaf, or between the two. */
+    /** The root is where most writers meet, so the reader's fragment is the root, a leaf, or between the two. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            sync(old, out) sync(young, out)                           | old=1 young=0 out=0
-            sync(old, m) sync(idle, m) sync(m, out) sync(young, out)  | old=1 m=1 idle=2 young=0 out=0
-            sync(old, m) sync(idle, m) sync(m, n) sync(n, out) sync(young, out) | old=1 m=1 idle=2 n=3 young=0 out=0
-            sync(old, m) sync(m, out) sync(young, out)                | old=2 m=1 young=0 out=0
-            sync(old, out) sync(young, m) sync(idle, m) sync(m, out)  | old=1 young=2 m=2 idle=3 out=0
+            sync(old, out) sync(young, out) sync(m, out)            | old=1 young=0 m=0
+            sync(old, n) sync(n, out) sync(young, out) sync(m, out) | old=2 n=1 young=0 m=0
+            sync(old, m) sync(young, out) sync(m, out)              | old=1 young=0 m=1
+            sync(old, m) sync(young, out) sync(m, n) sync(n, out)   | old=1 young=0 m=1 n=2
+            sync(old, out) sync(young, m) sync(m, out)              | old=2 young=1 m=1
             """)
     void aNewLeaderPassesNoOlderWriter(String channels, String placement) {
         // With no near partner, a brief take is refused until the others have been heard.
         for (int timeoutMillis : placement.contains("young=0") ? List.of(0, 5000) : List.of(5000)) {
-            String ports = channels.contains("idle") ? "old, young, idle, out" : "old, young, out";
-            Lockstep cluster = new Lockstep("(%s) { %s }".formatted(ports, channels), placement);
+            Lockstep cluster = withIdleWriters(channels, placement);
             cluster.spread(20);
             putInTurn(cluster, "old");
             cluster.run(500);
@@ -156,13 +155,11 @@ class OrderTest {
 
     @Test
     void aBystandersFailoverLetsNobodyPass() {
-        Lockstep cluster = new Lockstep(
-                "(old, young, idle, out) { sync(old, m) sync(idle, m) sync(m, out) sync(young, out) }",
-                "old=1 m=1 idle=2 young=0 out=0");
+        Lockstep cluster = withIdleWriters("sync(old, m) sync(m, out) sync(young, out)", "old=1 m=1 young=0");
         putInTurn(cluster, "old", "young");
         cluster.run(500);
 
-        cluster.elect(2);
+        cluster.elect(4);
         cluster.run(20);
 
         assertThat(takeAll(cluster, 2)).containsExactly(1, 2);
@@ -260,6 +257,13 @@ class OrderTest {
         cluster.run(1000, traffic);
 
         assertThat(near.longestGapMillis(startMillis)).isLessThan(15);
+    }
+
+    /** Three of them meet at the node {@code m}. */
+    private static Lockstep withIdleWriters(String channels, String placement) {
+        return new Lockstep(
+                "(old, young, x, y, z, out) { sync(x, m) sync(y, m) sync(z, m) %s }".formatted(channels),
+                "out=0 x=4 y=5 z=6 " + placement);
     }
 
     private static void putInTurn(Lockstep cluster, String... ports) {
