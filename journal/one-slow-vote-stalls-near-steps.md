@@ -10,4 +10,4 @@
 
 **What is left.** A claim still goes by the slowest fragment below it.
 
-**Test.** Only the script.
+**Test.** The script, and `NearStepsTest.aStarvedStepWithholdsItsEndsNoLongerForAFarFragmentThatItLacks`, in which a near put waits 5.6 s without the fix.

@@ -26,3 +26,12 @@ it needs a second look whatever its takes are bound by.
 
 **Still open.** All 17 seeds have a `lossy` that leads to a router or to two take ports. No one fragment can settle such a loss, so a step
 commits only if no take comes or goes for about two round trips. Lingering took these from 41 seeds to 17. `StarvationTest.notEvenIfALossyBranches` shows it.
+
+**A later attempt, which failed.** Two of the seeds were traced. Every round falls short at its first vote: the take that it planned on has expired, or a take has come to a port that it
+took for empty. A gathering cannot help, since it keeps ends from steps and not requests from coming. So longer lingering was tried, on the first 150 branching seeds:
+
+| Lingering | 200 ms, as it is | 300 ms | 600 ms | 5 s |
+|---|--:|--:|--:|--:|
+| Seeds that starve | 13 | 9 | 6 | 11 |
+
+None cures it, and the longer two would break the bound on how late an answer may come. What is left to try is amending a round's shares, as above.

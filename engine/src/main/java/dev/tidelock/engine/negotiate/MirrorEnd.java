@@ -47,6 +47,9 @@ final class MirrorEnd extends LiveEnd {
     /** When a lower coordinator last used the end, on the clock of {@code Context.ticket}. */
     long busyTicket;
 
+    /** When a request, item or place of any lane was last heard to have gone, other than by its timeout. */
+    long movedTicket;
+
     MirrorEnd(End definition, Region region, Piece piece, int index) {
         super(definition, region, piece, index);
     }
@@ -152,7 +155,7 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public void commit(Hold use) {
         if (use.lane() instanceof MirrorLane lane) {
-            lane.items.dropBefore(use.index() + 1);
+            lane.moveTo(use.index() + 1);
             lane.refresh();
         } else if (kind() == End.Kind.CELL) {
             content = use.value();
@@ -206,6 +209,7 @@ final class MirrorEnd extends LiveEnd {
         private final Ring<Value> items;
 
         private long limit;
+        private long positionTicket = Long.MIN_VALUE;
         private long expiresNanos = Long.MAX_VALUE;
         private Timers.@Nullable Timer expiry;
 
@@ -216,7 +220,7 @@ final class MirrorEnd extends LiveEnd {
 
         void update(Messages.LaneOffer offer) {
             limit = offer.getLimit();
-            items.dropBefore(offer.getPosition());
+            moveTo(offer.getPosition());
             long index = limit - offer.getItemsCount();
             items.dropFrom(index);
             offered = Math.min(offered, index);
@@ -234,6 +238,20 @@ final class MirrorEnd extends LiveEnd {
                     ? LongMath.saturatedAdd(region.context.nowNanos, offer.getNanosLeft())
                     : Long.MAX_VALUE;
             watchExpiry();
+        }
+
+        void moveTo(long position) {
+            if (position > position()) {
+                positionTicket = region.context.ticket();
+                movedTicket = nanosLeft() > 0 ? positionTicket : movedTicket;
+            }
+            items.dropBefore(position);
+        }
+
+        /** A lane that a child keeps serving may never be empty. */
+        @Override
+        public long waitingSince() {
+            return Math.max(super.waitingSince(), positionTicket);
         }
 
         /** The oldest request is the next to expire, so rounds that always chose it might never find it there. */

@@ -44,7 +44,7 @@ public final class Negotiation {
         this.reservations = new Reservations(this);
         this.introductions = new Introductions(this);
         this.gathering = new Gathering(this);
-        this.planner = new Planner(region, commit.coordinator);
+        this.planner = new Planner(region, commit.coordinator, gathering);
     }
 
     View view() {

@@ -30,10 +30,12 @@ final class Planner {
     private final Region region;
     private final Context context;
     private final Coordinator coordinator;
+    private final Gathering gathering;
 
     private final List<Hold> holds = new ArrayList<>();
 
-    Planner(Region region, Coordinator coordinator) {
+    Planner(Region region, Coordinator coordinator, Gathering gathering) {
+        this.gathering = gathering;
         this.coordinator = coordinator;
         this.region = region;
         this.context = region.context;
@@ -78,14 +80,14 @@ final class Planner {
     }
 
     /** A shortcut brings news here before the child has it, but the child still has the first try at the steps behind it. */
-    private static boolean leavesToChild(View view) {
+    private boolean leavesToChild(View view) {
         Step step = view.finder.step;
         List<LiveEnd> ends = IntStream.range(0, step.uses() + step.reasons() + step.partners())
                 .mapToObj(index -> end(view, index))
                 .toList();
         if (ends.isEmpty()
                 || !Reservations.areBehindOneChild(ends)
-                || ends.stream().anyMatch(LiveEnd::isHeld)) {
+                || ends.stream().anyMatch(end -> end.isHeld() || gathering.isAttempting(end))) {
             return false;
         }
         boolean leaves = false;

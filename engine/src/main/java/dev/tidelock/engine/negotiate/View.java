@@ -9,9 +9,13 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A region's automaton over the fragments that one leader sees, with their ends as that leader may use them. */
@@ -23,6 +27,8 @@ final class View implements Ends {
 
     private final Chain self;
     private final LiveEnd[] ends;
+    private final List<Piece> pieces;
+    private final Map<Integer, Automaton> branches = new HashMap<>(0);
 
     /** The ends that a {@link Gathering} or a {@link Handback} keeps from all steps for now. */
     private final BitSet withheld = new BitSet();
@@ -32,6 +38,7 @@ final class View implements Ends {
 
     View(Region region, Collection<Piece> pieces) {
         this.self = region.part.self;
+        this.pieces = List.copyOf(pieces);
         this.ends = pieces.stream().flatMap(piece -> piece.ends.stream()).toArray(LiveEnd[]::new);
         for (int index = 0; index < ends.length; index++) {
             ends[index].viewIndex = index;
@@ -49,6 +56,30 @@ final class View implements Ends {
 
     LiveEnd end(int index) {
         return ends[index];
+    }
+
+    /** Has only the steps that lie wholly behind one child, and is only for questions. Its ends have the same numbers. */
+    Automaton ofBranch(int child) {
+        return branches.computeIfAbsent(
+                child,
+                _ -> Automaton.of(
+                        pieces.stream()
+                                .map(piece -> !piece.isOwn() && piece.branch() == child
+                                        ? piece.fragment
+                                        : unwired(piece.fragment))
+                                .toList(),
+                        this));
+    }
+
+    private static Fragment unwired(Fragment fragment) {
+        return new Fragment(
+                fragment.region(),
+                fragment.shard(),
+                fragment.rank(),
+                fragment.nodes(),
+                fragment.atoms(),
+                fragment.ends(),
+                List.of());
     }
 
     void wake(int end) {

@@ -33,6 +33,9 @@ public final class LivePart {
     /** Each move raises the term, so the other parts take it for a failover. */
     public final Chain self;
 
+    /** Whether the connector goes on in another part. */
+    public final boolean isSpread;
+
     public final Firing.Queue firing;
     public final Turnstile searchesAside;
     public final RoundLoad.Share rounds;
@@ -59,6 +62,9 @@ public final class LivePart {
         this.searchesAside = new Turnstile(SEARCHES_ASIDE, context.searchesAside);
         this.rounds = budget.rounds.new Share();
         this.store = store;
+        this.isSpread = store.part().buffers().stream().anyMatch(buffer -> buffer.writerShard() != buffer.readerShard())
+                || store.part().fragments().stream()
+                        .anyMatch(fragment -> !fragment.cuts().isEmpty());
         this.tracers = new Tracers(store.location().origin(), store.steps());
         this.whereabouts = new Whereabouts(store);
         Effect.Locate own = store.location();

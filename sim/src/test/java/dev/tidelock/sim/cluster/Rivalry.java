@@ -64,7 +64,11 @@ final class Rivalry {
 
     /** Describes the run if a patient client has waited too long. */
     Optional<String> starved() {
-        cluster.run(RUN_MILLIS, () -> traffic.forEach(Runnable::run));
+        return starved(RUN_MILLIS);
+    }
+
+    Optional<String> starved(long runMillis) {
+        cluster.run(runMillis, () -> traffic.forEach(Runnable::run));
         Map<String, Long> waits = new TreeMap<>();
         patients.forEach((port, patient) -> waits.put(port, patient.longestGapMillis(0)));
         return waits.values().stream().allMatch(wait -> wait <= LONGEST_WAIT_MILLIS)

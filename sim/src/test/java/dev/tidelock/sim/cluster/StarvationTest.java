@@ -1,12 +1,14 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StarvationTest {
     private static final long FIRST = Long.getLong("rivalry.first", 1);
@@ -22,11 +24,18 @@ class StarvationTest {
                 .isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    /** Each has starved a step, or nearly, in a way that the first seeds do not show. */
+    @ParameterizedTest
+    @ValueSource(longs = {399, 1384, 1734, 1785, 2026, 2050, 2105, 2358, 3554, 6138, 6983, 7351, 9431})
+    void aStepThatNeedsBusyEndsIsServedAtRareTimings(long seed) {
+        assertThat(new Rivalry(seed).starved()).isEmpty();
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
-    void aStepThatNeedsSeveralBusyEndsIsServedAtEveryTiming() {
-        assumeThat(LongStream.of(1734, 2050, 2105))
-                .allMatch(seed -> new Rivalry(seed).starved().isEmpty());
+    void evenIfOnePartnerComesSeldomAndTheOtherIsInFarRounds() {
+        Optional<String> starved = new Rivalry(4099).starved(180_000);
+        assertThatThrownBy(() -> assertThat(starved).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -34,10 +43,11 @@ class StarvationTest {
         assertThat(starvedByChurn(Churn.SHAPES, SEEDS / 2)).isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void notEvenIfALossyBranches() {
-        assumeThat(starvedByChurn(Churn.BRANCHING, SEEDS / 5)).isEmpty();
+        List<String> starved = starvedByChurn(Churn.BRANCHING, SEEDS / 5);
+        assertThatThrownBy(() -> assertThat(starved).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
     private static List<String> starvedByChurn(List<String> shapes, long seeds) {
