@@ -18,7 +18,7 @@ only while the missing ones have been away less than 1.5 times as long as it was
 | Keep ports as well | Their clients set their pace, and the step is not enabled on one shard either. |
 | Keep a missed port reserved though a child sees the whole step | `DistanceTest` showed that the child's next step then crossed the cut. |
 
-**Result.** The script's longest wait is 3 to 5 s. In the simulator it is about 2 s at 300 ms and 3.6 s at 900 ms, of which up to 1.7 s is the client's own rest.
+**Result.** The script's longest wait was 3.8 to 5.4 s in three runs. In the simulator it is about 2 s at 300 ms and 3.6 s at 900 ms, of which up to 1.7 s is the client's own rest.
 
 **Cost.** A rival can wait 1 s longer at a contested buffer, also for a step that then does not fire. An idle spell counts as time away, so this can delay a buffer's first item after one.
 A region with two buffers and four ends, in a connector with several parts, looks for starved requests every 50 ms while it is active.
