@@ -2,7 +2,9 @@ package dev.tidelock.automaton;
 
 import dev.tidelock.model.Value;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class Colouring {
         private @Nullable Failure failure;
         private boolean guessed;
         private long resultBytes;
+        private int results;
     }
 
     /** An expression failed on a value that came from the end {@code origin}. */
@@ -70,6 +73,9 @@ final class Colouring {
 
     /** Of all the values that expressions have made for this candidate. */
     long resultBytes;
+
+    /** The different ones among them, once they are many. Each is its own key. */
+    final SequencedMap<Value, Value> results = new LinkedHashMap<>(0);
 
     private final @Nullable Value[] value;
     // For each change of a mode: the atom, and its mode and cause before.
@@ -211,6 +217,7 @@ final class Colouring {
         mark.failure = failure;
         mark.guessed = guessed;
         mark.resultBytes = resultBytes;
+        mark.results = results.size();
     }
 
     void undo(Mark mark) {
@@ -236,6 +243,9 @@ final class Colouring {
         failure = mark.failure;
         guessed = mark.guessed;
         resultBytes = mark.resultBytes;
+        while (results.size() > mark.results) {
+            results.pollLastEntry();
+        }
     }
 
     void reset() {

@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -75,8 +74,7 @@ final class Effects {
     /** Copies of one value, such as those of split buffers, become one object, which a record or a message then holds once. */
     private boolean givesOver(long mostBytes, Effort effort, Step step) {
         Set<Value> read = Sets.newIdentityHashSet();
-        // Equal results of expressions have each taken their memory, and do so again wherever they are sent.
-        Map<Value, Value> given = mostBytes < Step.MOST_BYTES ? new IdentityHashMap<>() : new HashMap<>();
+        Map<Value, Value> given = new HashMap<>();
         long bytes = 0;
         for (int use = 0; use < step.uses() && bytes <= mostBytes; use++) {
             Value value = step.value(use);

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * then completed, so a branch that could not have fired anyway condemns nothing.
  */
 final class Flow {
+    /** Up to this much, a step's results are not worth comparing. */
+    private static final long FEW_RESULT_BYTES = 64 << 10;
+
     final Circuit circuit;
     final View view;
     final Colouring colouring;
@@ -181,11 +184,17 @@ final class Flow {
             Value result = expression.apply(effort, arguments);
             colouring.resultBytes += result.size();
             if (colouring.resultBytes <= Step.MOST_BYTES) {
-                return result;
+                return colouring.resultBytes > FEW_RESULT_BYTES ? share(result) : result;
             }
         }
         throw new ExpressionException(
                 expression.text(), "the results of one step are over " + Step.MOST_BYTES + " bytes");
+    }
+
+    /** Equal results become one object at once, so that they take no more memory than copies of one item do. */
+    private Value share(Value result) {
+        effort.compare(result.size());
+        return colouring.results.computeIfAbsent(result, first -> first);
     }
 
     /** Records a failed expression. With no item to set aside, the flow is simply impossible. */
