@@ -16,6 +16,15 @@ A heap dump showed ten such accounts with 81 MB, on a shard whose share was 22.
 
 **Cost.** A repeat at a closed port may read from disk on the shard's thread.
 
-**Still open.** Small outcomes stay in the heap, so two shares of them stop a shard's readers: about 330,000 small takes in a 256 MB heap, and 1.3 million in 1 GiB. Deploying the names again and saying `done` frees them.
-`MemoryTest.theSmallOutcomesOfARetiredPart…` is expected to fail. Keeping a ledger's pages on disk would end this, but a leader and each snapshot copy a store outcome by outcome, and would have to share ended parts instead.
-A heavy part that 0.2.0 undeployed stays frozen and counted until its name is deployed again.
+## Small outcomes
+
+Small outcomes still stayed in the heap, so two shares of them stopped a shard's readers for good: about 330,000 small takes in a 256 MB heap. `faults/small_outcomes_stop_neighbour.py` shows it.
+
+**Fix.** The leader packs an ended part's outcomes into bundles of 64 KiB, half a MiB for each commit (`Bundling`). A bundle is an effect with one value, so `Spill` sends it to disk, and a leader and a snapshot share it.
+Everything else reads outcomes through `Ledger.outcome` as before.
+
+A heavy part that 0.2.0 undeployed had stayed frozen, and counted in full. `Strays` now retires a frozen part whose undeploy the catalog has finished, unless it was set aside after a restore.
+
+**Tests.** `MemoryTest.theSmallOutcomesOfARetiredPart…`, which was expected to fail; `SpillTest.bundledOutcomes…`; `StraysTest.aPartThatAnUndeployLeft…`.
+
+**Cost.** The log holds those outcomes once more, as a new effect of format 4. Each client and end still takes 0.5 KB, and so do a few outcomes of a client that has under eight, or whose values are large or shared.

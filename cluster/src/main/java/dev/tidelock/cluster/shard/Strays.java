@@ -12,13 +12,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives a shard's parts the orders that its log has missed, since it was put back from a backup or recovered. A part that
  * has left the shard or been replaced is frozen and kept, for it may be the last of its kind. One that was caught in a
- * change that was then refused runs again.
+ * change that was then refused runs again. One that an undeploy has left frozen is retired, which 0.2.0 did not do with heavy ones.
  */
 final class Strays {
     private static final Logger LOG = LoggerFactory.getLogger(Strays.class);
 
+    enum Action {
+        FREEZE,
+        THAW,
+        RETIRE
+    }
+
     /** The stamp is that of the connector's latest order, so a later one overrules this. */
-    record Order(StoredPart part, boolean freeze, long stamp) {}
+    record Order(StoredPart part, Action action, long stamp) {}
 
     private Strays() {}
 
@@ -26,13 +32,19 @@ final class Strays {
         for (Order order : missedOrders(host.shard(), holdings, catalog)) {
             StoredPart part = order.part();
             host.submit(0, engine -> {
-                if (host.admits(part.connector(), order.stamp())) {
+                if (!host.admits(part.connector(), order.stamp())) {
+                    return;
+                }
+                boolean freeze = order.action() == Action.FREEZE;
+                if (order.action() == Action.RETIRE) {
+                    engine.admin().retire(part.deployment(), () -> {});
+                } else {
                     LOG.warn(
                             "Shard {} is older than the catalog, and {} its part of {}",
                             host.shard(),
-                            order.freeze() ? "sets aside" : "thaws",
+                            freeze ? "sets aside" : "thaws",
                             part.connector());
-                    engine.admin().freeze(part.deployment(), order.freeze(), () -> {});
+                    engine.admin().freeze(part.deployment(), freeze, () -> {});
                 }
             });
         }
@@ -48,9 +60,14 @@ final class Strays {
             }
             long stamp = Math.max(fence, catalog.deployments().stamp(part.connector()));
             if (part.state() == StoredPart.State.RUNNING && isSuperseded(part, deployment)) {
-                orders.add(new Order(part, true, stamp));
+                orders.add(new Order(part, Action.FREEZE, stamp));
             } else if (part.state() == StoredPart.State.FROZEN && shouldRun(shard, part, deployment)) {
-                orders.add(new Order(part, false, stamp));
+                orders.add(new Order(part, Action.THAW, stamp));
+            } else if (part.state() == StoredPart.State.FROZEN
+                    && wasUndeployedHere(shard, part, deployment)
+                    // One that was set aside has this stamp as its fence, and is kept.
+                    && fence < stamp) {
+                orders.add(new Order(part, Action.RETIRE, stamp));
             }
         }
         return orders;
@@ -63,6 +80,12 @@ final class Strays {
                 && place != null
                 && place.origin() == part.origin()
                 && place.moves() == part.moves();
+    }
+
+    private static boolean wasUndeployedHere(int shard, StoredPart part, Deployment deployment) {
+        return deployment.stage() == Deployment.Stage.STOPPED
+                && part.deployment() == deployment.layout().id()
+                && deployment.layout().part(shard) != null;
     }
 
     /** Whether the catalog knows of a later deployment, a later stay of the part, or an undeploy. */

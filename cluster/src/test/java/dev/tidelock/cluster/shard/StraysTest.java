@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.engine.StoredPart;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class StraysTest {
 
     private static List<String> orders(ShardMachine.Holdings holdings, Stage stage, Layout layout) {
         return Strays.missedOrders(1, holdings, catalog(stage, layout)).stream()
-                .map(order -> order.freeze() ? "freeze" : "thaw")
+                .map(order -> order.action().name().toLowerCase(Locale.ROOT))
                 .toList();
     }
 
@@ -48,6 +49,15 @@ class StraysTest {
         assertThat(orders(holding(7, 0, FROZEN, 1), Stage.RUNNING, HERE)).containsExactly("thaw");
         assertThat(orders(holding(7, 0, FROZEN, 1), Stage.FREEZING, HERE)).isEmpty();
         assertThat(orders(holding(7, 0, FROZEN, 1), Stage.RUNNING, BACK)).isEmpty();
+    }
+
+    @Test
+    void aPartThatAnUndeployLeftFrozenIsRetiredUnlessItWasSetAside() {
+        assertThat(orders(holding(7, 0, FROZEN, 0), Stage.STOPPED, HERE)).containsExactly("retire");
+        assertThat(orders(holding(7, 0, FROZEN, 1), Stage.STOPPED, HERE)).isEmpty();
+        assertThat(orders(holding(7, 0, FROZEN, 0), Stage.STOPPED, AWAY)).isEmpty();
+        assertThat(orders(holding(6, 0, FROZEN, 0), Stage.STOPPED, HERE)).isEmpty();
+        assertThat(orders(holding(7, 0, FROZEN, 0), Stage.FREEZING, HERE)).isEmpty();
     }
 
     @Test

@@ -41,7 +41,9 @@ final class AssembledPart {
     final boolean asleep;
 
     /** What it takes of the heap at least, if it had ended when it was built. It has no regions then. */
-    final long endedBytes;
+    long endedBytes;
+
+    final boolean ended;
 
     private final Quarters quarters;
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
@@ -53,7 +55,7 @@ final class AssembledPart {
         this.live = live;
         this.store = live.store;
         this.quarters = quarters;
-        boolean ended = store.stage() == Stage.DISCARDED;
+        this.ended = store.stage() == Stage.DISCARDED;
         this.endedBytes = ended ? Spill.leastHeapBytes(store) : 0;
         this.asleep = !ended && !quarters.admit(store.part());
         if (!asleep && !ended) {

@@ -44,6 +44,16 @@ public sealed interface Effect {
         }
     }
 
+    /**
+     * Replaces a client's oldest loose outcomes, in a part that has ended, by one value that can be kept on disk.
+     *
+     * @param items how many of them have an item
+     * @param heapBytes what they take of the heap when loose
+     * @param packed a record of their {@link Use}s
+     */
+    record Bundle(int end, int lane, long firstSeq, long lastSeq, long items, long heapBytes, Value packed)
+            implements Effect {}
+
     /** Step numbers below {@code limit} may have been given out. */
     record ReserveSteps(long limit) implements Effect {}
 

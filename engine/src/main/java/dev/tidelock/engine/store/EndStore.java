@@ -110,9 +110,14 @@ public final class EndStore {
 
     /** Gives the effects that rebuild this end, with a buffer's items numbered from {@code firstIndex}. */
     public void describe(long firstIndex, Consumer<Effect> out) {
+        describe(firstIndex, false, out);
+    }
+
+    /** @param bundled whether bundles stay as they are, which they may only in a part that has ended */
+    void describe(long firstIndex, boolean bundled, Consumer<Effect> out) {
         switch (end.kind()) {
             case PUT, TAKE -> {
-                ledgers().forEach(ledger -> describe(ledger, out));
+                ledgers().forEach(ledger -> describe(ledger, bundled, out));
                 if (generations != null) {
                     generations.describe(out);
                 }
@@ -127,9 +132,13 @@ public final class EndStore {
         }
     }
 
-    private void describe(Ledger ledger, Consumer<Effect> out) {
-        out.accept(new Effect.AddClient(index, ledger.lane(), ledger.client(), ledger.done()));
-        for (long seq = ledger.done() + 1; seq < ledger.nextSeq(); seq++) {
+    private void describe(Ledger ledger, boolean bundled, Consumer<Effect> out) {
+        long lastLeftOut = bundled ? ledger.nextSeq() - 1 - ledger.looseOutcomes() : ledger.done();
+        out.accept(new Effect.AddClient(index, ledger.lane(), ledger.client(), lastLeftOut));
+        if (bundled) {
+            ledger.bundles().forEach(out);
+        }
+        for (long seq = lastLeftOut + 1; seq < ledger.nextSeq(); seq++) {
             out.accept(ledger.outcome(seq));
         }
         ledger.savedRequests().forEach(out);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.model.Value;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -49,6 +50,9 @@ public final class Ledger {
     /** The page of {@link #nextSeq}, if it has been made. */
     private @Nullable Page open;
 
+    /** Null unless the part has ended. They hold the outcomes up to {@link #done}, and the pages hold the loose ones. */
+    private @Nullable Bundles bundles;
+
     private long done;
     private long nextSeq;
     private long keptBytes;
@@ -68,6 +72,10 @@ public final class Ledger {
         this.pages = new Ring<>(nextSeq / PAGE_OUTCOMES);
     }
 
+    int end() {
+        return end;
+    }
+
     public int lane() {
         return lane;
     }
@@ -77,7 +85,7 @@ public final class Ledger {
     }
 
     public long done() {
-        return done;
+        return bundles == null ? done : bundles.firstSeq() - 1;
     }
 
     /** The first operation that is not settled. */
@@ -86,7 +94,10 @@ public final class Ledger {
     }
 
     public Effect.Use outcome(long seq) {
-        checkArgument(seq > done && seq < nextSeq, "outcome %s is not kept", seq);
+        checkArgument(seq > done() && seq < nextSeq, "outcome %s is not kept", seq);
+        if (seq <= done) {
+            return requireNonNull(bundles).outcome(seq);
+        }
         Page page = pageOf(seq);
         int place = placeOf(seq);
         Object content = page.contents[place];
@@ -99,13 +110,42 @@ public final class Ledger {
         };
     }
 
+    /** Of the loose outcomes' values. */
     public long keptBytes() {
         return keptBytes;
     }
 
-    /** What the kept outcomes take of the heap, if no value is shared. */
+    /** What the kept outcomes take of the heap, if all are loose and no value is shared. */
     public long heapBytes() {
-        return heapBytes;
+        return bundles == null
+                ? heapBytes
+                : heapBytes
+                        + bundles().stream().mapToLong(Effect.Bundle::heapBytes).sum();
+    }
+
+    long looseHeapBytesThrough(long lastSeq) {
+        long bytes = 0;
+        for (long seq = done + 1; seq <= lastSeq; seq++) {
+            bytes += heapBytes(pageOf(seq).contents[placeOf(seq)]);
+        }
+        return bytes;
+    }
+
+    long looseOutcomes() {
+        return nextSeq - 1 - done;
+    }
+
+    Collection<Effect.Bundle> bundles() {
+        return bundles == null ? List.of() : bundles.all();
+    }
+
+    /** Its outcomes are the oldest loose ones, or this ledger is being rebuilt and begins after them. */
+    void bundle(Effect.Bundle bundle) {
+        dropLooseThrough(bundle.lastSeq());
+        if (bundles == null) {
+            bundles = new Bundles();
+        }
+        bundles.add(bundle);
     }
 
     /** The part of {@link #heapBytes} that is for refusals of requests that timed out. */
@@ -113,6 +153,7 @@ public final class Ledger {
         return timeouts * OUTCOME_BYTES;
     }
 
+    /** Of the loose outcomes. */
     void forEachValue(Consumer<Value> action) {
         for (long seq = done + 1; seq < nextSeq; seq++) {
             if (pageOf(seq).contents[placeOf(seq)] instanceof Value value) {
@@ -162,7 +203,7 @@ public final class Ledger {
     }
 
     long keptItems() {
-        long items = 0;
+        long items = bundles().stream().mapToLong(Effect.Bundle::items).sum();
         for (long seq = done + 1; seq < nextSeq; seq++) {
             items += outcome(seq).value() == null ? 0 : 1;
         }
@@ -195,7 +236,15 @@ public final class Ledger {
         }
     }
 
+    /** A part that has ended forgets a client's outcomes all at once, if at all. */
     void forgetThrough(long lastSeq) {
+        if (lastSeq >= done) {
+            bundles = null;
+        }
+        dropLooseThrough(lastSeq);
+    }
+
+    private void dropLooseThrough(long lastSeq) {
         checkState(lastSeq < nextSeq, "done %s passes the unsettled operation %s", lastSeq, nextSeq);
         sharing.interrupt();
         while (done < lastSeq) {

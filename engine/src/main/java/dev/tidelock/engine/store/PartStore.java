@@ -126,6 +126,8 @@ public final class PartStore {
             case Effect.Use use -> ends.get(use.end()).use(use);
             case Effect.Steps counted -> steps = counted.count();
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
+            case Effect.Bundle bundle ->
+                ends.get(bundle.end()).ledger(bundle.lane()).bundle(bundle);
             case Effect.Await await ->
                 ends.get(await.end()).ledger(await.lane()).save(await);
             case Effect.Since since ->
@@ -174,15 +176,19 @@ public final class PartStore {
         out.accept(install);
         out.accept(new Effect.Enter(stage));
         locations().forEach(out);
-        describeContents(() -> out);
+        describeContents(true, () -> out);
     }
 
     /** Gives the effects that fill the part, in runs that do not depend on each other. */
     public void describeContents(Supplier<Consumer<Effect>> runs) {
+        describeContents(false, runs);
+    }
+
+    private void describeContents(boolean bundled, Supplier<Consumer<Effect>> runs) {
         Set<Items> described = new HashSet<>();
         for (EndStore end : ends) {
             if (described.add(end.items())) {
-                end.describe(end.items().start(), runs.get());
+                end.describe(end.items().start(), bundled, runs.get());
             }
         }
         Consumer<Effect> out = runs.get();

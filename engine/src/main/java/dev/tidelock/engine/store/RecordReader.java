@@ -110,6 +110,8 @@ public final class RecordReader {
             case Format.ENTER -> new Effect.Enter(Stage.valueOf(in.readString()));
             case Format.LOCATE -> new Effect.Locate(small(), small(), small(), small());
             case Format.REMOVE -> new Effect.Remove();
+            case Format.BUNDLE ->
+                new Effect.Bundle(end(), small(), number(), number(), number(), number(), requireNonNull(value()));
             case Format.ORPHAN ->
                 new Effect.Orphan(End.Kind.valueOf(in.readString()), in.readString(), number(), in.readBytes());
             default -> throw new IOException("a record has the unknown effect " + tag);

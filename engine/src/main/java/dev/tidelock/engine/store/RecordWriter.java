@@ -55,6 +55,7 @@ public final class RecordWriter {
             } else if (effect instanceof Effect.Generation
                     || effect instanceof Effect.Tombstone
                     || effect instanceof Effect.Since
+                    || effect instanceof Effect.Bundle
                     || effect instanceof Effect.Steps) {
                 version = Format.GENERATIONS_VERSION;
             }
@@ -159,6 +160,11 @@ public final class RecordWriter {
             }
             case Effect.Locate at -> numbers(Format.LOCATE, at.origin(), at.moves(), at.shard(), at.other());
             case Effect.Remove _ -> numbers(Format.REMOVE);
+            case Effect.Bundle bundle -> {
+                numbers(Format.BUNDLE, bundle.end(), bundle.lane(), bundle.firstSeq(), bundle.lastSeq());
+                numbers(bundle.items(), bundle.heapBytes());
+                value(bundle.packed());
+            }
             case Effect.Orphan orphan -> {
                 numbers(Format.ORPHAN);
                 out.writeStringNoTag(orphan.kind().name());

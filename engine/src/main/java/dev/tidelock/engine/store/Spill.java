@@ -17,6 +17,9 @@ public final class Spill {
     /** A ledger with its first page, and without its name. */
     private static final int LEDGER_BYTES = 512;
 
+    /** A bundle whose value is stowed. */
+    private static final int BUNDLE_BYTES = 256;
+
     /** An end's store, and its share of the part's definition. */
     private static final int END_BYTES = 512;
 
@@ -39,6 +42,7 @@ public final class Spill {
         for (EndStore end : part.ends()) {
             for (Ledger ledger : end.ledgers()) {
                 bytes[0] += LEDGER_BYTES + ledger.client().length() + ledger.heapBytes();
+                ledger.bundles().forEach(bundle -> bytes[0] -= bundle.heapBytes() - BUNDLE_BYTES);
                 ledger.forEachValue(value -> bytes[0] -= !value.isShared() || seen.add(value)
                         ? Math.max(0, value.size() - STOWED_BYTES)
                         : value.heapBytes());
@@ -89,7 +93,11 @@ public final class Spill {
         for (PartStore part : store.parts()) {
             if ((part.stage() == Stage.DISCARDED) == ended) {
                 EndStore.forEachValue(part.ends(), once);
-                part.ends().forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachSavedPut(once)));
+                part.ends()
+                        .forEach(end -> end.ledgers().forEach(ledger -> {
+                            ledger.forEachSavedPut(once);
+                            ledger.bundles().forEach(bundle -> once.accept(bundle.packed()));
+                        }));
                 part.orphans().forEach(orphan -> once.accept(orphan.packed()));
             }
         }

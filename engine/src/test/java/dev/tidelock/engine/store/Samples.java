@@ -61,7 +61,11 @@ final class Samples {
     }
 
     private static List<Effect> generationEffects() {
+        RecordWriter bundled = new RecordWriter();
+        bundled.write(new Effect.Use(OUT, 9, 15, 0, BYTES, null));
         return List.of(
+                new Effect.AddClient(OUT, 9, "gone", 7),
+                new Effect.Bundle(OUT, 9, 7, 7, 1, 91, new Value(bundled.finish(), true)),
                 new Effect.Generation(IN, 0, Long.MAX_VALUE),
                 new Effect.Tombstone(OUT, Long.MIN_VALUE, -12),
                 new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L),

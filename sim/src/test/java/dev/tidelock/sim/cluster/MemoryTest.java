@@ -2,7 +2,6 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.Step;
@@ -153,9 +152,9 @@ class MemoryTest {
         assertThat(repeater.taken).containsExactly(bytes(MEBIBYTE));
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
-    @Test
-    void theSmallOutcomesOfARetiredPartTakeNoRoomFromOthers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSmallOutcomesOfARetiredPartTakeNoRoomFromOthers(boolean failover) {
         Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
         Service in = cluster.open("in");
         Service out = cluster.open("out");
@@ -169,12 +168,19 @@ class MemoryTest {
         admin.freeze(deployment, true, () -> {});
         admin.retire(deployment, () -> {});
         cluster.run(50);
+        if (failover) {
+            cluster.elect(0);
+            admin = cluster.host(0).engine.admin();
+        }
 
         admin.limitStoredBytes(100_000);
         long roomBytes = admin.space(deployment + 1).roomBytes();
 
-        assertThatThrownBy(() -> assertThat(roomBytes).isGreaterThan(3L * MEBIBYTE))
-                .isInstanceOf(AssertionError.class);
+        assertThat(roomBytes).isGreaterThan(3L * MEBIBYTE);
+        Service repeater = cluster.openClosed("out", Operation.TAKE);
+        IntStream.range(0, 5000).forEach(_ -> repeater.take());
+        cluster.run(20);
+        assertThat(repeater.taken).hasSize(5000).isEqualTo(out.taken);
     }
 
     @Test
@@ -489,9 +495,26 @@ class MemoryTest {
         assertThat(in.hears()).containsExactly("1 refused", "2 completed");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20})
+    void equalResultsOfOneStepAreOneValue(int count) {
+        Lockstep cluster = new Lockstep(
+                "(in, out[1..%1$d]) { for i = 1..%1$d transformer<\"value + 'z'\">(in, out[i]) }".formatted(count), "");
+        cluster.host(0).engine.admin().limitStoredBytes(20 * MEBIBYTE);
+        List<Service> readers = each(count, index -> cluster.open("out[" + index + "]"));
+        readers.forEach(Service::take);
+        cluster.open("in").put(text(1_000_000));
+        cluster.run(50);
+
+        assertThat(completions(readers)).isEqualTo(count);
+        Value first = readers.getFirst().taken.getFirst();
+        assertThat(readers)
+                .allSatisfy(reader -> assertThat(reader.taken.getFirst()).isSameAs(first));
+    }
+
     @Test
     void aStepThatDoesNotFitItsShardRefusesAPutAndLeavesAStoredItemWaiting() {
-        String fan = "for i = 1..20 { transformer<\"value + ''\">(hub, m[i]) fifo1(m[i], out[i]) }";
+        String fan = "for i = 1..20 { transformer<\"value + '\" + i + \"'\">(hub, m[i]) fifo1(m[i], out[i]) }";
         Lockstep direct = new Lockstep("(hub, out[1..20]) { " + fan + " }", "");
         Lockstep stored = new Lockstep("(in, out[1..20]) { fifo1(in, hub) " + fan + " }", "");
         List.of(direct, stored)
@@ -547,7 +570,7 @@ class MemoryTest {
 
     @Test
     void largeStepsThatFindNoRoomAreDroppedAndFoundAgain() {
-        String ends = "transformer<\"value + ''\">(in[i], x[i][j]) sync(x[i][j], out[i][j])";
+        String ends = "transformer<\"value + '\" + j + \"'\">(in[i], x[i][j]) sync(x[i][j], out[i][j])";
         String remote = IntStream.rangeClosed(1, 8)
                 .mapToObj(i -> "in[" + i + "]=0"
                         + IntStream.rangeClosed(1, 7)
