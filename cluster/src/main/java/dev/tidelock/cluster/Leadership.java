@@ -8,21 +8,27 @@ public interface Leadership {
     int shard();
 
     /**
-     * Runs a task on the engine's thread. Tasks run in the order of their submission. A task that throws ends the term.
+     * Runs a task on the engine's thread, after all that were submitted before it. A task that throws ends the term.
      *
      * @param bytes roughly what the task holds, for {@link #full}
      * @return false if the term has ended. Even after true, the term may end first: see {@link #onEnd}.
      */
     boolean submit(int bytes, Consumer<Engine> task);
 
-    /** Whether the shard has a turn's worth of tasks waiting. New work that can wait should be left unread. */
-    boolean behind();
+    /** The same for a client's task, which keeps its order only among those of its connector. */
+    boolean submit(String connector, int bytes, Consumer<Engine> task);
+
+    /**
+     * Whether the shard has a turn's worth of tasks waiting, and not only other connectors'. New work that can wait should
+     * be left unread.
+     */
+    boolean behind(String connector);
 
     /** Whether the shard is far {@link #behind}. Tasks are still accepted, but new work should be refused. */
-    boolean full();
+    boolean full(String connector);
 
     /** Runs {@code action}, on any thread, as soon as the shard is not {@link #behind} or the term has ended. */
-    void whenRoom(Runnable action);
+    void whenRoom(String connector, Runnable action);
 
     /**
      * From the engine's thread only: runs {@code action} once, on that thread, after the present batch of callbacks.

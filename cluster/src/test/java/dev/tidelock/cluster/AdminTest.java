@@ -286,10 +286,10 @@ class AdminTest {
         CompletableFuture<Void> release = new CompletableFuture<>();
         CompletableFuture<Void> room = new CompletableFuture<>();
 
-        term.submit(32 << 20, _ -> release.join());
-        term.whenRoom(() -> room.complete(null));
+        term.submit("orders", 32 << 20, _ -> release.join());
+        term.whenRoom("orders", () -> room.complete(null));
 
-        assertThat(term.full()).isTrue();
+        assertThat(term.full("orders")).isTrue();
         assertThat(room).isNotDone();
         release.complete(null);
         assertThat(room).succeedsWithin(TestCluster.PATIENCE);

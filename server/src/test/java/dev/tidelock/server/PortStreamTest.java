@@ -2,6 +2,7 @@ package dev.tidelock.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
@@ -15,6 +16,8 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import io.grpc.CallOptions;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -300,6 +303,35 @@ class PortStreamTest {
                             LongStream.rangeClosed(read + 1, puts).boxed().toList());
             stream.send(RawStream.puts(read + 1, "1"));
             assertThat(shard.next()).isEqualTo("put " + (read + 1) + " 1");
+        }
+    }
+
+    @Test
+    void largeRequestsDoNotPileUpBeforeAFullShard() throws Exception {
+        List<RawStream> streams = new ArrayList<>();
+        try {
+            shard.fill();
+            Puts.Builder tiny = Puts.newBuilder().setFirstSeq(1).setOpaque(true);
+            tiny.addAllValues(Collections.nCopies(1 << 16, ByteString.EMPTY));
+            // No heap gives unanswered puts over 128 MiB, and each of these requests counts as 4.
+            for (int puts = 1; puts > 0; ) {
+                assertThat(streams).hasSizeLessThan(34);
+                streams.add(open("orders/in"));
+                streams.getLast().send(Request.newBuilder().addPuts(tiny).setCancel(true));
+                puts = 0;
+                while (!shard.next().equals("cancel")) {
+                    puts++;
+                }
+            }
+            shard.makeRoom();
+            List<Long> rejected = new ArrayList<>();
+            while (rejected.size() < 1 << 16) {
+                streams.getLast().next().getNotCompletedList().forEach(answer -> rejected.add(answer.getSeq()));
+            }
+            assertThat(rejected)
+                    .isEqualTo(LongStream.rangeClosed(1, 1 << 16).boxed().toList());
+        } finally {
+            streams.forEach(RawStream::close);
         }
     }
 

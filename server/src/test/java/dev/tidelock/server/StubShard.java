@@ -92,17 +92,22 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
-    public boolean behind() {
-        return full();
+    public boolean submit(String connector, int bytes, Consumer<Engine> task) {
+        return submit(bytes, task);
     }
 
     @Override
-    public boolean full() {
+    public boolean behind(String connector) {
+        return full(connector);
+    }
+
+    @Override
+    public boolean full(String connector) {
         return !room.isDone();
     }
 
     @Override
-    public void whenRoom(Runnable action) {
+    public void whenRoom(String connector, Runnable action) {
         var _ = room.thenRun(action);
     }
 

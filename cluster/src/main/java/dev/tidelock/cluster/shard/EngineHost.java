@@ -128,10 +128,19 @@ public final class EngineHost implements Leadership {
 
     @Override
     public boolean submit(int bytes, Consumer<Engine> task) {
+        return accept(() -> inbox.add(bytes, task));
+    }
+
+    @Override
+    public boolean submit(String connector, int bytes, Consumer<Engine> task) {
+        return accept(() -> inbox.addRequest(connector, bytes, task));
+    }
+
+    private boolean accept(Runnable addToInbox) {
         if (ended) {
             return false;
         }
-        inbox.add(bytes, task);
+        addToInbox.run();
         if (wakeOnInput) {
             wake();
         }
@@ -188,18 +197,22 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
-    public boolean behind() {
-        return inbox.behind();
+    public boolean behind(String connector) {
+        return inbox.behind(connector);
     }
 
     @Override
-    public boolean full() {
+    public boolean full(String connector) {
+        return inbox.full(connector);
+    }
+
+    boolean full() {
         return inbox.full();
     }
 
     @Override
-    public void whenRoom(Runnable action) {
-        inbox.whenRoom(action);
+    public void whenRoom(String connector, Runnable action) {
+        inbox.whenRoom(connector, action);
     }
 
     @Override
@@ -312,7 +325,7 @@ public final class EngineHost implements Leadership {
     }
 
     private final class Services implements Host {
-        private final Jobs jobs = new Jobs(() -> ended, work -> submit(0, _ -> work.run()));
+        private final Jobs jobs = new Jobs(() -> ended, work -> accept(() -> inbox.addResult(_ -> work.run())));
 
         @Override
         public long nanos() {

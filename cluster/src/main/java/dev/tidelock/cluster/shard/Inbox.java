@@ -5,8 +5,16 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Tasks on their way to an engine's thread, measured in bytes. Any thread adds, and that one runs them. */
+/**
+ * Tasks on their way to an engine's thread, measured in bytes. Any thread adds, and that one runs them.
+ *
+ * <p>They run in their order while they fit one batch. Past that they form a backlog, in which each connector's requests
+ * get an equal share, as do the frames and the results of jobs. Any other task, such as an order to freeze a connector,
+ * still follows all that came before it.
+ */
 final class Inbox {
     /** Past this, streams leave their puts in the sockets, where the collector does not have to copy them. */
     private static final long BEHIND_BYTES = 2 << 20;
@@ -15,36 +23,61 @@ final class Inbox {
     private static final long BATCH_BYTES = 2 << 20;
     private static final int TASK_OVERHEAD_BYTES = 256;
 
-    private record Task(long bytes, boolean isFrame, Consumer<Engine> work) {}
+    /** The sources that are not connectors. */
+    private enum Source {
+        FRAMES,
+        JOBS
+    }
 
-    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
-    private final Queue<Runnable> awaitingRoom = new ConcurrentLinkedQueue<>();
+    private record Task(long bytes, @Nullable Object source, Consumer<Engine> work) {}
+
+    private record Waiter(String connector, Runnable action) {}
+
+    private final Queue<Task> arrivals = new ConcurrentLinkedQueue<>();
+    private final FairQueue<Task> backlog = new FairQueue<>();
+    private final Queue<Waiter> awaitingRoom = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
+    private final AtomicLong frameBytes = new AtomicLong();
+    private final AtomicLong backlogBytes = new AtomicLong();
     private volatile boolean closed;
 
     void add(int size, Consumer<Engine> work) {
-        add(new Task((long) size + TASK_OVERHEAD_BYTES, false, work));
+        add(null, size, work);
+    }
+
+    void addRequest(String connector, int size, Consumer<Engine> work) {
+        add(connector, size, work);
     }
 
     void addFrame(int size, Consumer<Engine> work) {
-        add(new Task((long) size + TASK_OVERHEAD_BYTES, true, work));
+        frameBytes.addAndGet((long) size + TASK_OVERHEAD_BYTES);
+        add(Source.FRAMES, size, work);
     }
 
-    private void add(Task task) {
+    void addResult(Consumer<Engine> work) {
+        add(Source.JOBS, 0, work);
+    }
+
+    private void add(@Nullable Object source, int size, Consumer<Engine> work) {
+        Task task = new Task((long) size + TASK_OVERHEAD_BYTES, source, work);
         bytes.addAndGet(task.bytes());
-        tasks.add(task);
+        arrivals.add(task);
     }
 
     boolean isEmpty() {
-        return tasks.isEmpty();
+        return arrivals.isEmpty() && backlog.isEmpty();
     }
 
     long bytes() {
         return bytes.get();
     }
 
-    boolean behind() {
-        return !closed && bytes.get() >= BEHIND_BYTES;
+    boolean behind(String connector) {
+        return !closed && bytes.get() >= BEHIND_BYTES && !isSpared(connector);
+    }
+
+    boolean full(String connector) {
+        return full() && !isSpared(connector);
     }
 
     boolean full() {
@@ -53,39 +86,64 @@ final class Inbox {
 
     /** Frames are dropped only well after clients are held back, since they finish work that has begun. */
     boolean overflowing() {
-        return bytes.get() >= 4 * FULL_BYTES;
+        return frameBytes.get() >= 4 * FULL_BYTES;
     }
 
-    void whenRoom(Runnable action) {
-        awaitingRoom.add(action);
-        offerRoom();
+    void whenRoom(String connector, Runnable action) {
+        if (!behind(connector)) {
+            action.run();
+            return;
+        }
+        awaitingRoom.add(new Waiter(connector, action));
+        if (!behind(connector)) {
+            offerRoom();
+        }
     }
 
     /** Runs one batch, and returns how many of its tasks were not frames. */
     int runBatch(Engine engine) {
+        // Tasks that arrive meanwhile wait for the next batch, or a steady stream would put off the turn.
+        long dueBytes = bytes.get();
+        boolean inOrder = backlog.isEmpty() && dueBytes <= BATCH_BYTES;
+        for (Task task; !inOrder && backlogBytes.get() < dueBytes && (task = arrivals.poll()) != null; ) {
+            backlog.add(task.source(), task.bytes(), task);
+            backlogBytes.addAndGet(task.bytes());
+        }
+        Supplier<@Nullable Task> tasks = inOrder ? arrivals::poll : backlog::poll;
         int count = 0;
         long taken = 0;
-        // Tasks that arrive meanwhile wait for the next batch, or a steady stream would put off the turn.
-        long limit = Math.min(BATCH_BYTES, bytes.get());
-        for (Task task; taken < limit && (task = tasks.poll()) != null; ) {
-            count += task.isFrame() ? 0 : 1;
+        for (Task task; taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
+            if (task.source() == Source.FRAMES) {
+                frameBytes.addAndGet(-task.bytes());
+            } else {
+                count++;
+            }
             taken += task.bytes();
             task.work().accept(engine);
         }
         bytes.addAndGet(-taken);
+        backlogBytes.addAndGet(inOrder ? 0 : -taken);
         offerRoom();
         return count;
     }
 
     void close() {
         closed = true;
-        tasks.clear();
+        arrivals.clear();
+        backlog.clear();
         offerRoom();
     }
 
+    /** Others' backlog does not hold a connector back, as long as what arrives is no more than a batch takes away. */
+    private boolean isSpared(String connector) {
+        return bytes.get() - backlogBytes.get() < BATCH_BYTES && !backlog.has(connector);
+    }
+
     private void offerRoom() {
-        for (Runnable action; !behind() && (action = awaitingRoom.poll()) != null; ) {
-            action.run();
-        }
+        awaitingRoom.forEach(waiter -> {
+            if (!behind(waiter.connector()) && awaitingRoom.remove(waiter)) {
+                waiter.action().run();
+            }
+        });
     }
 }

@@ -67,7 +67,7 @@ class EngineHostTest {
         host.receive(FRAME_OF_A_STRANGER, 0);
         assertThat(log.poll(1, TimeUnit.SECONDS)).isNull();
         assertThat(host.inboxBytes()).isGreaterThan(waitingBytes);
-        assertThat(host.behind()).isTrue();
+        assertThat(host.behind("queue")).isTrue();
         assertThat(unanswered.getCount()).isEqualTo(PUTS);
 
         while (!unanswered.await(10, TimeUnit.MILLISECONDS)) {
@@ -76,7 +76,7 @@ class EngineHostTest {
                 next.completion().completed(true);
             }
         }
-        assertThat(host.behind()).isFalse();
+        assertThat(host.behind("queue")).isFalse();
         assertThat(host.ended()).isFalse();
     }
 
@@ -108,6 +108,7 @@ class EngineHostTest {
             return null;
         });
         host.submit(
+                "queue",
                 value.size(),
                 engine ->
                         engine.open("queue", "in", "w" + writer, false, caller).put(1, value, Session.NO_TIMEOUT));

@@ -4,26 +4,72 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.shard.CommittedState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InboxTest {
     private final Engine engine = CommittedState.empty(1).lead(1, 0);
     private final Inbox inbox = new Inbox();
+    private final List<String> ran = new ArrayList<>();
 
     @Test
     void streamsAreHeldBackLongBeforeRequestsAreRefusedAndUntilTheShardHasCaughtUp() {
         for (int task = 0; task < 5; task++) {
-            inbox.add(1 << 20, _ -> {});
+            inbox.addRequest("busy", 1 << 20, _ -> {});
         }
-        assertThat(inbox.behind()).isTrue();
-        assertThat(inbox.full()).isFalse();
+        assertThat(inbox.behind("busy")).isTrue();
+        assertThat(inbox.full("busy")).isFalse();
 
         AtomicBoolean readAgain = new AtomicBoolean();
-        inbox.whenRoom(() -> readAgain.set(true));
+        inbox.whenRoom("busy", () -> readAgain.set(true));
         assertThat(inbox.runBatch(engine)).isEqualTo(2);
         assertThat(readAgain).isFalse();
         assertThat(inbox.runBatch(engine)).isEqualTo(2);
         assertThat(readAgain).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 80})
+    void aFloodHoldsBackNeitherOtherConnectorsNorFramesNorJobs(int connectors) {
+        IntStream.range(0, 80).forEach(task -> inbox.addRequest("busy" + task % connectors, 4 << 20, _ -> {}));
+        inbox.runBatch(engine);
+        for (int batch = 0; batch < 70; batch++) {
+            assertThat(inbox.full("busy" + 79 % connectors)).isTrue();
+            assertThat(inbox.behind("quiet") || inbox.full("quiet") || inbox.overflowing())
+                    .isFalse();
+            inbox.addRequest("quiet", 100, note("request"));
+            inbox.addFrame(100, note("frame"));
+            inbox.addResult(note("result"));
+            inbox.runBatch(engine);
+            assertThat(ran).containsExactlyInAnyOrder("request", "frame", "result");
+            ran.clear();
+        }
+    }
+
+    @Test
+    void aBacklogKeepsEachConnectorsOrderAndAnOrderFollowsAllBeforeIt() {
+        inbox.addRequest("busy", 4 << 20, note("first"));
+        inbox.addRequest("busy", 4 << 20, note("second"));
+        inbox.addRequest("busy", 0, note("close"));
+        inbox.add(0, note("freeze"));
+        inbox.addRequest("quiet", 0, note("neighbour"));
+        inbox.runBatch(engine);
+        inbox.add(0, note("thaw"));
+        while (!inbox.isEmpty()) {
+            inbox.runBatch(engine);
+        }
+
+        assertThat(ran).containsExactly("neighbour", "first", "second", "close", "freeze", "thaw");
+        assertThat(inbox.bytes()).isZero();
+    }
+
+    private Consumer<Engine> note(String name) {
+        return _ -> ran.add(name);
     }
 }

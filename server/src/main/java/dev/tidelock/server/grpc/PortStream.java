@@ -129,7 +129,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             } else if (request.hasOpen()) {
                 throw Failure.BAD_REQUEST.because("only the first request of a stream may have `open`");
             } else if (session != null) {
-                serve(session, skipPuts(new Batch(request, client), client));
+                serve(session, check(request, client));
             }
         } catch (ApiException e) {
             fail(e);
@@ -201,19 +201,34 @@ final class PortStream extends ServerCall.Listener<Request> {
         } else {
             leaveAudience = roundTrips.join(call, admitted.connector(), route.shard());
             session.reportSuccessors();
-            serve(session, first);
+            serve(session, isSwamped() ? check(first.request(), admitted) : first);
         }
     }
 
-    private Batch skipPuts(Batch batch, PortClient sender) {
-        if (!skipping || batch.request().getPutsCount() == 0) {
-            return batch;
+    /** Checks a request, and leaves out its puts if they are to be skipped. */
+    private Batch check(Request request, PortClient sender) {
+        if (request.getPutsCount() == 0) {
+            return new Batch(request, sender);
         }
-        skipped.add(batch.request().getPutsList());
+        if (!skipping
+                && isSwamped()
+                && Batch.check(request, sender) + request.getSerializedSize() > WaitingPuts.ASSURED_BYTES) {
+            skipUntilRoom();
+        }
+        if (!skipping) {
+            return new Batch(request, sender);
+        }
+        var _ = Batch.check(request, sender);
+        skipped.add(request.getPutsList());
         if (skipped.isFull()) {
-            skipped.reject(this::send);
+            rejectSkipped();
         }
-        return new Batch(batch.request().toBuilder().clearPuts().build(), sender);
+        return new Batch(request.toBuilder().clearPuts().build(), sender);
+    }
+
+    /** A stream's request is read before its size is known, so many streams' large ones could pile up before the shard. */
+    private boolean isSwamped() {
+        return session != null && session.shardIsFull() && waitingPuts.isBudgetSpent();
     }
 
     private void serve(ShardSession shard, Batch batch) {
@@ -285,11 +300,25 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     private void skipUntilRoom() {
-        skipping = !ending && !waitingPuts.hasRoom();
+        skipping = !ending && (!waitingPuts.hasRoom() || isSwamped());
         if (skipping) {
             var _ = thread.schedule(this::skipUntilRoom, HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
         } else {
-            skipped.reject(this::send);
+            rejectSkipped();
+        }
+    }
+
+    private void rejectSkipped() {
+        skipped.release();
+        queueRejections();
+        onReady();
+    }
+
+    private void queueRejections() {
+        Response rejections = ending || !unsent.isEmpty() ? null : skipped.nextRejections();
+        if (rejections != null) {
+            unsent.add(rejections);
+            waitingPuts.answered(rejections);
         }
     }
 
@@ -341,7 +370,9 @@ final class PortStream extends ServerCall.Listener<Request> {
                 break;
             }
             relief.sent(unsent.first());
-            call.sendMessage(unsent.remove());
+            Response response = unsent.remove();
+            queueRejections();
+            call.sendMessage(response);
         }
         if (ended || !unsent.isEmpty()) {
             return;

@@ -10,7 +10,7 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.server.api.Failure;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The puts that a stream has read without room for them, to get at a {@code cancel} or {@code done} behind. Their values
@@ -23,6 +23,7 @@ final class SkippedPuts {
             Failure.TOO_MANY.error("the server had reached the limit of its memory for unanswered puts");
 
     private final RangeSet<Long> seqs = TreeRangeSet.create();
+    private final RangeSet<Long> released = TreeRangeSet.create();
     private long count;
 
     void add(List<Puts> runs) {
@@ -36,23 +37,26 @@ final class SkippedPuts {
         return count > Limits.OPERATIONS_PER_CLIENT || seqs.asRanges().size() > MOST_RUNS;
     }
 
-    void reject(Consumer<Response> out) {
-        if (count == 0) {
-            return;
-        }
-        List<Range<Long>> runs = List.copyOf(seqs.asRanges());
+    /** All that have been skipped so far are now to be {@linkplain #nextRejections rejected}. */
+    void release() {
+        released.addAll(seqs);
         seqs.clear();
         count = 0;
-        Response.Builder response = Response.newBuilder();
-        for (Range<Long> run : runs) {
-            for (long seq = run.lowerEndpoint(); seq < run.upperEndpoint(); seq++) {
-                if (response.getNotCompletedCount() == ANSWERS_PER_RESPONSE) {
-                    out.accept(response.build());
-                    response.clear();
-                }
-                response.addNotCompleted(NotCompleted.newBuilder().setSeq(seq).setRejected(NO_ROOM));
-            }
+    }
+
+    /** Rejections take far more memory than their runs, so they are made only as fast as they are sent. */
+    @Nullable
+    Response nextRejections() {
+        if (released.isEmpty()) {
+            return null;
         }
-        out.accept(response.build());
+        Range<Long> run = released.asRanges().iterator().next();
+        long end = Math.min(run.upperEndpoint(), run.lowerEndpoint() + ANSWERS_PER_RESPONSE);
+        Response.Builder response = Response.newBuilder();
+        for (long seq = run.lowerEndpoint(); seq < end; seq++) {
+            response.addNotCompleted(NotCompleted.newBuilder().setSeq(seq).setRejected(NO_ROOM));
+        }
+        released.remove(Range.lessThan(end));
+        return response.build();
     }
 }

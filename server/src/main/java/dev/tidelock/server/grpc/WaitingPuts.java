@@ -81,7 +81,11 @@ final class WaitingPuts {
     }
 
     boolean hasRoom() {
-        return bytes <= ASSURED_BYTES || budget.usedBytes().get() <= budget.limitBytes() || lacksNextPut();
+        return bytes <= ASSURED_BYTES || !isBudgetSpent() || lacksNextPut();
+    }
+
+    boolean isBudgetSpent() {
+        return budget.usedBytes().get() > budget.limitBytes();
     }
 
     /** Until the session has opened, the next seq is not known. */

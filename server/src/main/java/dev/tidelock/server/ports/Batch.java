@@ -35,8 +35,30 @@ public final class Batch {
      * @throws dev.tidelock.server.api.ApiException if the request as a whole is wrong
      */
     public Batch(Request request, PortClient client) {
-        client.requireRightsFor(request);
         this.request = request;
+        bytes = check(request, client);
+        int puts = 0;
+        for (Puts run : request.getPutsList()) {
+            puts += run.getValuesCount();
+        }
+        values = new Value[puts];
+        int next = 0;
+        for (Puts run : request.getPutsList()) {
+            for (int i = 0; i < run.getValuesCount(); i++) {
+                values[next++] = admit(run.getFirstSeq() + i, run.getValues(i), run.getOpaque());
+            }
+        }
+    }
+
+    private Batch(Request request, Batch checked) {
+        this.request = request;
+        values = checked.values;
+        bytes = checked.bytes;
+    }
+
+    /** Checks all but the values, and returns the {@link #bytes} without them. */
+    public static int check(Request request, PortClient client) {
+        client.requireRightsFor(request);
         requireSeq("done", request.getDone(), 0);
         long puts = 0;
         long takes = 0;
@@ -56,20 +78,7 @@ public final class Batch {
             throw Failure.TOO_LARGE.because(
                     "one request holds " + operations + " operations; the limit is " + Limits.OPERATIONS_PER_CLIENT);
         }
-        bytes = (int) (1 + operations + request.getPutsCount() + request.getTakesCount()) * BYTES_PER_OPERATION;
-        values = new Value[(int) puts];
-        int next = 0;
-        for (Puts run : request.getPutsList()) {
-            for (int i = 0; i < run.getValuesCount(); i++) {
-                values[next++] = admit(run.getFirstSeq() + i, run.getValues(i), run.getOpaque());
-            }
-        }
-    }
-
-    private Batch(Request request, Batch checked) {
-        this.request = request;
-        values = checked.values;
-        bytes = checked.bytes;
+        return (int) (1 + operations + request.getPutsCount() + request.getTakesCount()) * BYTES_PER_OPERATION;
     }
 
     /** The same operations, each with this timeout, after they have waited so long. */

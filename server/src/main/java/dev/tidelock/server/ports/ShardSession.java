@@ -81,6 +81,7 @@ public final class ShardSession {
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(
+                client.connector(),
                 0,
                 engine -> session = keeper == null
                         ? engine.open(client.connector(), client.port(), client.client(), opening, answers)
@@ -107,7 +108,7 @@ public final class ShardSession {
 
     private void submit(Batch batch, Consumer<Session> work) {
         long arrivedNanos = System.nanoTime();
-        leadership.submit(batch.bytes(), _ -> {
+        leadership.submit(client.connector(), batch.bytes(), _ -> {
             if (session != null && !answers.hasFailed()) {
                 answers.expect(batch, arrivedNanos);
                 work.accept(session);
@@ -123,16 +124,17 @@ public final class ShardSession {
     }
 
     public boolean shardIsBehind() {
-        return leadership.behind();
+        return leadership.behind(client.connector());
     }
 
-    boolean shardIsFull() {
-        return leadership.full();
+    public boolean shardIsFull() {
+        return leadership.full(client.connector());
     }
 
     /** Runs {@code action} once the shard has taken in all that was submitted here, and has room for more. */
     public void whenDrained(Runnable action) {
-        leadership.submit(0, _ -> leadership.whenRoom(() -> thread.execute(action)));
+        leadership.submit(
+                client.connector(), 0, _ -> leadership.whenRoom(client.connector(), () -> thread.execute(action)));
     }
 
     /** The client has closed its connection, which withdraws its operations. The listener hears nothing more. */
@@ -152,7 +154,7 @@ public final class ShardSession {
         closed = true;
         stopWatchingTerm.run();
         stopWatchingSuccessors.run();
-        leadership.submit(0, _ -> {
+        leadership.submit(client.connector(), 0, _ -> {
             if (session != null && !answers.hasFailed()) {
                 how.accept(session);
             }

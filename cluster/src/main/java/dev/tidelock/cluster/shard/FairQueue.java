@@ -1,0 +1,62 @@
+package dev.tidelock.cluster.shard;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves its sources by equal amounts of bytes, and each source's elements in their order. An element without a source
+ * overtakes nothing. One thread uses it, but any may ask what it {@link #has}.
+ */
+final class FairQueue<T> {
+    /** Its start and end count the bytes that each source will have been served by then. */
+    private record Place<T>(T element, @Nullable Object source, long start, long end, long number) {}
+
+    private final Queue<Place<T>> places =
+            new PriorityQueue<>(Comparator.<Place<T>>comparingLong(Place::end).thenComparingLong(Place::number));
+    private final Map<Object, Place<T>> lastPlaces = new ConcurrentHashMap<>();
+    private long servedBytes;
+    private long lastEnd;
+    private long added;
+
+    void add(@Nullable Object source, long bytes, T element) {
+        Place<T> before = source == null ? null : lastPlaces.get(source);
+        long start = before == null ? servedBytes : before.end();
+        long end = source == null ? lastEnd : start + bytes;
+        Place<T> place = new Place<>(element, source, start, end, added++);
+        lastEnd = Math.max(lastEnd, end);
+        places.add(place);
+        if (source != null) {
+            lastPlaces.put(source, place);
+        }
+    }
+
+    @Nullable
+    T poll() {
+        Place<T> first = places.poll();
+        if (first == null) {
+            return null;
+        }
+        servedBytes = places.isEmpty() ? lastEnd : Math.max(servedBytes, first.start());
+        if (first.source() != null) {
+            lastPlaces.computeIfPresent(first.source(), (_, last) -> last.number() == first.number() ? null : last);
+        }
+        return first.element();
+    }
+
+    boolean has(Object source) {
+        return lastPlaces.containsKey(source);
+    }
+
+    boolean isEmpty() {
+        return places.isEmpty();
+    }
+
+    void clear() {
+        places.clear();
+        lastPlaces.clear();
+    }
+}
