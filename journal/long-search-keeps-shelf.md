@@ -7,8 +7,15 @@
 
 **Fix.** `Shelves` counts bytes. The largest searches have the shelves, and all others share a sixteenth of the heap. The largest can always grow, so they cannot deadlock.
 
-**What remains.** A search still waits if its results do not fit beside the others': with a heap of 512 MB, when it and a long one each hold over 32 MB.
-Taking the shelf from the long one was considered and dropped: it would start again each time, and never end beside a steady neighbour.
+The common shelf was later raised to the largest step that the heap allows, which is up to 5 MB more with heaps of 0.7 to 1 GB. So no step that may fire waits for a single long search
+because of what it gives to its ends (`ShelvesTest`).
+
+**Still open.** A search waits if its results do not fit beside the others': with a heap of 512 MB, when it and a long one each hold over 32 MB on the way, or when it and two long ones hold 20 MB each.
+`ShelvesTest.noSearchWaitsForALongOne` is expected to fail.
+
+- Any number of connectors may each hold 64 MiB, so no shelf is large enough. One of two searches that do not fit together must give up its results or wait.
+- Starting the long one again each time would never let it end beside a steady neighbour. Doubling the time for which it is spared would, but its last try keeps the neighbour waiting as long as now.
+- What is left to try is to keep a paused search's results on disk. Its expressions may hold them parsed, so that needs more than `Value.stow`.
 
 **Cost.** Results may take a sixteenth of the heap more.
 

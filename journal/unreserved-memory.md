@@ -57,3 +57,13 @@ Deleting old names' rows would break deltas and restores, which rely on rows sta
 **Cost.** A large deploy can be turned away while clients fill a server, and clients get a quarter of their limits while a deploy fills it. Large questions take turns. Undeployed names use up room for connectors.
 
 **What is not reserved.** The sum is still no proof. Connectors can grow after clients have taken the shared half, and the assured quarters, one large evaluation and steps under way lie outside it.
+
+## How much is live (open)
+
+Most of what the soak prints is garbage. After full collections the fullest server held 140 to 190 MB, but for 4 s up to 239. In a second run, which logged a histogram at each full collection and shared its cores with
+a test suite, that server died. It held two connectors' compiled patterns (85 MB), a deadlock check (about 70 MB) and 78 MB of byte arrays.
+
+**Fixed.** The catalog's leader reserved no room for the expressions that its trial start holds, though the server that checked the deploy had. No test shows this alone.
+
+**Open.** A deploy may borrow a sixth of the heap from the shards whether or not they use it, and overlooks a tenth more. `CommonsTest.aDeployIsNotChecked…` is expected to fail.
+Without the loan, or with a smaller one, [a lone deploy](lone-deploy-waits-for-itself.md) within the stated limits is refused. Lending only what the shards have free needs them to report it, and to shrink while it is lent. That was not built.

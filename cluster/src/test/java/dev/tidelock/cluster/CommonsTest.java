@@ -20,6 +20,20 @@ class CommonsTest {
         assertThat(commons.allowed(1000)).isEqualTo(250);
     }
 
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aDeployIsNotCheckedInRoomThatTheShardsHaveFilled() {
+        long connectorBytes = 42 * MEBIBYTE;
+        long shardBytes = (256 * MEBIBYTE - connectorBytes) / 2;
+        commons.setConnectorBytes(connectorBytes);
+        commons.count(25 * MEBIBYTE);
+
+        long inAllBytes = commons.work(120 * MEBIBYTE, () -> (25 + 120) * MEBIBYTE + connectorBytes + shardBytes);
+
+        assertThatThrownBy(() -> assertThat(inAllBytes).isLessThanOrEqualTo(256 * MEBIBYTE))
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void aLoneDeployWaitsNeitherForItsRequestNorForItsJson() {
         commons.count(20 * MEBIBYTE);

@@ -26,6 +26,7 @@ import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Regrouping;
+import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.replication.Group;
 import java.time.Duration;
 import java.util.List;
@@ -126,7 +127,9 @@ public final class Controller implements Copy.CatalogDuty {
                 DEPLOY,
                 checked -> Subject.connector(checked.request().name()),
                 (term, checked, _) -> Commons.OF_PROCESS.work(
-                        Footprint.toPlan(checked.request().connector()),
+                        // The trial start holds all its compiled expressions.
+                        Footprint.toPlan(checked.request().connector())
+                                + ConnectorCheck.validate(checked.request().connector()),
                         () -> term.deployer().deploy(checked.request(), checked.digest())));
         serveChange(
                 UNDEPLOY,

@@ -26,15 +26,13 @@ final class Jobs {
     /** The largest evaluation takes about an eighth of this. */
     private static final long HEAP_BYTES_PER_ROOM = 1L << 30;
 
-    private static final int HEAPS_PER_COMMON_SHELF = 16;
-
     static final int ROOM_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ROOM, 1, 64);
 
     private static final Semaphore CORES =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
     private static final Semaphore ROOMS = new Semaphore(ROOM_COUNT, true);
     private static final Shelves SHELVES =
-            new Shelves(ROOM_COUNT, Runtime.getRuntime().maxMemory() / HEAPS_PER_COMMON_SHELF);
+            Shelves.forHeap(ROOM_COUNT, Runtime.getRuntime().maxMemory());
     private static final ThreadFactory THREADS =
             Thread.ofVirtual().name("engine-job").factory();
 

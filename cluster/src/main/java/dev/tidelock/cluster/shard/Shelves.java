@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.annotations.VisibleForTesting;
+import dev.tidelock.automaton.Step;
+import dev.tidelock.cluster.catalog.Shard;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +15,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * compute, and all others share a common one by their bytes. The largest can always go on, so none waits for ever.
  */
 final class Shelves {
+    private static final int HEAPS_PER_COMMON_SHELF = 16;
+
     private final int ownShelves;
     private final long commonBytes;
     private final Lock lock = new ReentrantLock(true);
@@ -21,6 +26,12 @@ final class Shelves {
     Shelves(int ownShelves, long commonBytes) {
         this.ownShelves = ownShelves;
         this.commonBytes = commonBytes;
+    }
+
+    /** The common shelf has room for any step that the heap allows. */
+    static Shelves forHeap(int ownShelves, long heapBytes) {
+        long stepBytes = Math.min(new HeapShare(Shard.COPIES, heapBytes).stepBytes(), Step.MOST_BYTES);
+        return new Shelves(ownShelves, Math.max(heapBytes / HEAPS_PER_COMMON_SHELF, stepBytes));
     }
 
     /** Waits until the search may keep so much in all. */
@@ -46,7 +57,8 @@ final class Shelves {
         }
     }
 
-    private boolean fits(Object search, long bytes) {
+    @VisibleForTesting
+    boolean fits(Object search, long bytes) {
         Map<Object, Long> wanted = new HashMap<>(keptBytes);
         wanted.put(search, bytes);
         return wanted.values().stream()
