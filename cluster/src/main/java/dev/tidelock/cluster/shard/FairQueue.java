@@ -18,6 +18,7 @@ final class FairQueue<T> {
     private final Queue<Place<T>> places =
             new PriorityQueue<>(Comparator.<Place<T>>comparingLong(Place::end).thenComparingLong(Place::number));
     private final Map<Object, Place<T>> lastPlaces = new ConcurrentHashMap<>();
+    private volatile @Nullable Object serving;
     private long servedBytes;
     private long lastEnd;
     private long added;
@@ -41,14 +42,20 @@ final class FairQueue<T> {
             return null;
         }
         servedBytes = places.isEmpty() ? lastEnd : Math.max(servedBytes, first.start());
+        serving = first.source();
         if (first.source() != null) {
             lastPlaces.computeIfPresent(first.source(), (_, last) -> last.number() == first.number() ? null : last);
         }
         return first.element();
     }
 
+    /** Until this or the next poll, the element that was polled last counts as if it were still here. */
+    void finish() {
+        serving = null;
+    }
+
     boolean has(Object source) {
-        return lastPlaces.containsKey(source);
+        return lastPlaces.containsKey(source) || source.equals(serving);
     }
 
     boolean isEmpty() {

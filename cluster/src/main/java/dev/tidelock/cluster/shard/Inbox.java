@@ -123,6 +123,7 @@ final class Inbox {
         }
         bytes.addAndGet(-taken);
         backlogBytes.addAndGet(inOrder ? 0 : -taken);
+        backlog.finish();
         offerRoom();
         return count;
     }

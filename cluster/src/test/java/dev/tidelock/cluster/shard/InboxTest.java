@@ -69,6 +69,15 @@ class InboxTest {
         assertThat(inbox.bytes()).isZero();
     }
 
+    @Test
+    void aConnectorIsBehindWhileItsLargeRequestRuns() {
+        inbox.addRequest("busy", 32 << 20, _ -> ran.add(inbox.full("busy") + " " + inbox.full("quiet")));
+        inbox.runBatch(engine);
+
+        assertThat(ran).containsExactly("true false");
+        assertThat(inbox.behind("busy")).isFalse();
+    }
+
     private Consumer<Engine> note(String name) {
         return _ -> ran.add(name);
     }
