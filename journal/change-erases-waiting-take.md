@@ -9,7 +9,8 @@
 **Fix.** The order to freeze names the ports that the new connector saves. The old part first writes what waits there, a record's worth at a time, and the change hands that on like any saved request.
 
 **A bug of the fix.** After a refused change the saved requests stayed in the log of a port that saves none, and a take outlived its leader and its client (`faults/refused_change_keeps_take.py`, by another independent
-model tester). They are now taken out when the part runs again. If its leader changes while it is frozen, they stay until they are served, withdrawn or expire, like those that a change hands to such a port.
+model tester). They are now taken out when the part runs again. At first only the leader that had saved them did so, and a third tester showed the take swallow an item after a failover
+(`faults/failover_in_refused_change_keeps_take.py`). The order that calls off a change now takes out all requests at such ports.
 
 **Cost.** Such a change writes the waiting puts to the log before it stops the connector.
 

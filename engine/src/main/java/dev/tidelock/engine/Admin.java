@@ -5,6 +5,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * parts, and {@link #remove} the old. An undeployed connector is {@linkplain #retire retired} instead.
  */
 public interface Admin {
+    /** Longer than any client or forwarder pauses before it tries again, and the round trips of that try. */
+    Duration RETURN_TIME = Duration.ofSeconds(1);
+
     /** Takes the next instalment of a part, unless that deployment has started here already. */
     void install(Delivery delivery, Consumer<Delivery.Receipt> saved);
 
@@ -28,15 +32,25 @@ public interface Admin {
     }
 
     /**
-     * Has a running part save the requests at these ports, for a successor in which their absence would be a reason. If the
-     * part is told to run again, they are saved no longer.
+     * Has a running part save the requests at these ports, for a successor in which their absence would be a reason.
      *
      * @return false if the turn had no room for all that wait, and it must be called again
      */
     boolean saveRequestsAt(long deployment, Set<String> ports);
 
+    /** No successor is coming after all. What any leader saved for one is taken out, since it would only outlive its client. */
+    void unsaveRequests(long deployment);
+
     /** Stops the part from firing and ends its sessions, or lets it run again. Rounds in flight still finish. */
     void freeze(long deployment, boolean frozen, Runnable saved);
+
+    /**
+     * Tells a frozen part that clients were turned away while it or its predecessor stood still. For {@link #RETURN_TIME} its
+     * ports that save requests only collect them, and their withdrawals. To be called as it is let run.
+     *
+     * @return whether it has any such port
+     */
+    boolean awaitReturns(long deployment);
 
     /** Says how much each end of a part holds, or nothing if the deployment is not here. */
     void count(long deployment, Consumer<List<Stock>> saved);

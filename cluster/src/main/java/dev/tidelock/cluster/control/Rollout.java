@@ -16,6 +16,7 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Taps;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.model.Part;
@@ -126,7 +127,11 @@ final class Rollout {
             case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
             case INSTALLING, REPLACING -> install(deployment);
             case RETIRING -> {
-                order(layout, Orders.THAW);
+                if (other == null || other.ports().isEmpty()) {
+                    order(layout, Orders.THAW);
+                } else {
+                    reopen(layout, Orders.REOPEN);
+                }
                 if (other != null) {
                     order(other, Orders.REMOVE);
                 }
@@ -137,7 +142,7 @@ final class Rollout {
                 yield new Deployment(name, Stage.ABANDONING, other == null ? layout : other, null).at(Stage.STOPPED);
             }
             case THAWING -> {
-                order(layout, Orders.THAW);
+                reopen(layout, Orders.CALL_OFF);
                 yield deployment.at(Stage.RUNNING);
             }
             case CONCLUDING -> {
@@ -161,6 +166,13 @@ final class Rollout {
             }
             case RUNNING, STOPPED -> deployment;
         };
+    }
+
+    /** The change is over only when every step that the connector allows can fire again. */
+    private void reopen(Layout layout, Method<Orders.Target, Boolean> method) {
+        if (order(layout, method).contains(true)) {
+            Waiting.sleep(Admin.RETURN_TIME);
+        }
     }
 
     /**

@@ -70,6 +70,13 @@ public final class Orders {
 
     public static final Method<Freeze, Drain> FREEZE = new Method<>("freeze", Freeze.class, Drain.class);
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
+
+    /** A thaw after clients have been turned away. It answers whether the part waits for them to come back. */
+    public static final Method<Target, Boolean> REOPEN = new Method<>("reopen", Target.class, Boolean.class);
+
+    /** The same for a part that was to be replaced or removed, and is not. */
+    public static final Method<Target, Boolean> CALL_OFF = new Method<>("callOff", Target.class, Boolean.class);
+
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
     public static final Method<Target, Decided> DECISIONS = new Method<>("decisions", Target.class, Decided.class);
     public static final Method<Conclusion, Exports.Stocks> REMAINS =
@@ -97,6 +104,8 @@ public final class Orders {
                 THAW,
                 target -> obey(
                         target, (admin, done) -> admin.freeze(target.deployment(), false, () -> done.complete(true))));
+        calls.serve(REOPEN, target -> reopen(target, false));
+        calls.serve(CALL_OFF, target -> reopen(target, true));
         calls.serve(
                 RETIRE,
                 target -> obey(target, (admin, done) -> admin.retire(target.deployment(), () -> done.complete(true))));
@@ -141,6 +150,16 @@ public final class Orders {
                     .findAny()
                     .orElse(Drain.LOST);
             admin.freeze(deployment, true, () -> done.complete(drain));
+        });
+    }
+
+    private boolean reopen(Target target, boolean calledOff) {
+        return obey(target, (admin, done) -> {
+            if (calledOff) {
+                admin.unsaveRequests(target.deployment());
+            }
+            boolean waits = admin.awaitReturns(target.deployment());
+            admin.freeze(target.deployment(), false, () -> done.complete(waits));
         });
     }
 

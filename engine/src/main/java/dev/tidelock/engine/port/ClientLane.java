@@ -31,7 +31,6 @@ public final class ClientLane extends Lane {
     final KeptOutcomes kept;
     public final Chore sweep;
 
-    private final boolean inheritsRequests;
     private @Nullable DurableWaiting durable;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
@@ -56,8 +55,7 @@ public final class ClientLane extends Lane {
         this.part = port.region.part;
         this.ledger = ledger;
         // A redeploy may have left saved requests at a port that no longer needs them saved.
-        this.inheritsRequests = !ledger.savedRequests().isEmpty();
-        boolean saves = port.savesRequests() || inheritsRequests;
+        boolean saves = port.savesRequests() || !ledger.savedRequests().isEmpty();
         this.waiting = new Waiting(part, ledger.nextSeq(), saves);
         this.timeouts = new Timeouts(this, part.context);
         this.kept = new KeptOutcomes(this);
@@ -98,7 +96,7 @@ public final class ClientLane extends Lane {
     }
 
     void unsave() {
-        if (durable != null && !inheritsRequests) {
+        if (durable != null) {
             durable.unsave();
         }
     }

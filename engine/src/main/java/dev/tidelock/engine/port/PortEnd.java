@@ -3,6 +3,7 @@ package dev.tidelock.engine.port;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.OwnEnd;
@@ -31,6 +32,7 @@ public final class PortEnd extends OwnEnd {
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
     private int lanesAside;
+    private int awaitedReturns;
     private boolean savesForSuccessor;
     private long lingersUntilNanos = Long.MIN_VALUE;
 
@@ -64,21 +66,35 @@ public final class PortEnd extends OwnEnd {
     }
 
     boolean savesRequests() {
-        return savesForSuccessor || savingPorts.contains(definition);
+        return savesForSuccessor || canBeReason();
     }
 
-    /** See {@link dev.tidelock.engine.Admin#saveRequestsAt}. */
+    /** Whether a step may rely on the absence of a request here. */
+    public boolean canBeReason() {
+        return savingPorts.contains(definition);
+    }
+
+    /** See {@link Admin#awaitReturns}. */
+    public void awaitReturns() {
+        awaitedReturns++;
+        region.context.timers.after(Admin.RETURN_TIME.toNanos(), () -> {
+            awaitedReturns--;
+            changed();
+        });
+    }
+
+    /** See {@link Admin#saveRequestsAt}. */
     public boolean saveForSuccessor() {
-        if (savingPorts.contains(definition)) {
+        if (canBeReason()) {
             return true;
         }
         savesForSuccessor = true;
         return lanes().stream().allMatch(ClientLane::saveAll);
     }
 
-    /** No successor is coming after all, so what was saved for one would only outlive its client. */
+    /** See {@link Admin#unsaveRequests}. */
     public void saveOnlyForItself() {
-        if (savesForSuccessor) {
+        if (!canBeReason()) {
             savesForSuccessor = false;
             lanes().forEach(ClientLane::unsave);
         }
@@ -122,7 +138,7 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public boolean isBlocked() {
-        return recovering || super.isBlocked();
+        return recovering || awaitedReturns > 0 || super.isBlocked();
     }
 
     @Override

@@ -105,9 +105,6 @@ final class AssembledPart {
     }
 
     void enter(Stage stage) {
-        if (stage == Stage.RUNNING && live.isAlive()) {
-            ports.values().forEach(PortEnd::saveOnlyForItself);
-        }
         if (store.stage() == stage || !live.isAlive()) {
             return;
         }
@@ -125,6 +122,20 @@ final class AssembledPart {
         ends.forEach(LiveEnd::changed);
         // A fragment with no ends of its own may have been offered a step while it was frozen.
         searchAgain();
+    }
+
+    void unsaveRequests() {
+        if (live.isAlive()) {
+            ports.values().forEach(PortEnd::saveOnlyForItself);
+        }
+    }
+
+    boolean awaitReturns() {
+        List<PortEnd> reasons = store.stage() == Stage.FROZEN && live.isAlive()
+                ? ports.values().stream().filter(PortEnd::canBeReason).toList()
+                : List.of();
+        reasons.forEach(PortEnd::awaitReturns);
+        return !reasons.isEmpty();
     }
 
     void searchAgain() {

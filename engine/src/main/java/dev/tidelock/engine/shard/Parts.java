@@ -203,6 +203,17 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void unsaveRequests(long deployment) {
+        change(deployment, () -> {}, AssembledPart::unsaveRequests);
+    }
+
+    @Override
+    public boolean awaitReturns(long deployment) {
+        AssembledPart part = parts.get(deployment);
+        return part != null && part.awaitReturns();
+    }
+
+    @Override
     public void count(long deployment, Consumer<List<Stock>> saved) {
         AssembledPart part = parts.get(deployment);
         List<Stock> stocks = part == null ? List.of() : Stocks.count(part.store);

@@ -275,8 +275,9 @@ class DurableWaitingTest {
         assertThat(late.hears()).isEmpty();
     }
 
-    @Test
-    void aPortThatSavesForItsSuccessorDoesSoInInstalmentsAndLeavesNothingIfItRunsOn() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPortThatSavesForItsSuccessorDoesSoInInstalmentsAndLeavesNothingIfItRunsOn(boolean failsOver) {
         cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=0");
         Value large = Value.json('"' + "x".repeat(1 << 20) + '"');
         Service writer = cluster.open("in", "writer");
@@ -291,6 +292,11 @@ class DurableWaitingTest {
         assertThat(calls).isEqualTo(3);
         admin.freeze(1, true, () -> {});
         cluster.run(5);
+        if (failsOver) {
+            cluster.elect(0);
+            admin = cluster.host(0).engine.admin();
+        }
+        admin.unsaveRequests(1);
         admin.freeze(1, false, () -> {});
         cluster.run(5);
 
@@ -299,6 +305,70 @@ class DurableWaitingTest {
         late.take();
         cluster.run(5);
         assertThat(late.taken).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 out=0", "in=0 out=1"})
+    void aTakeThatAFrozenPartTurnedAwayHasTimeToComeBack(String placement) {
+        cluster = new Lockstep(TAP, placement);
+        reopen(placement.endsWith("1") ? 1 : 0);
+        Service writer = cluster.open("in", "writer");
+        writer.put(item(1));
+        cluster.run(700);
+
+        Service reader = takeOne(NO_TIMEOUT);
+        cluster.run(400);
+        assertThat(reader.taken).containsExactly(item(1));
+
+        writer.put(item(2));
+        cluster.run(20);
+        reader.take();
+        cluster.run(20);
+        assertThat(reader.taken).as("once that time is over, the lossy loses").hasSize(1);
+    }
+
+    @Test
+    void soHasAHighPut() {
+        cluster = new Lockstep(PRIORITY, "hi=0 lo=0 out=0");
+        reopen(0);
+        cluster.open("lo").put(item(2));
+        Service reader = cluster.open("out");
+        reader.take();
+        reader.take();
+        cluster.run(700);
+        cluster.open("hi").put(item(1));
+        cluster.run(400);
+
+        assertThat(reader.taken).containsExactly(item(1), item(2));
+    }
+
+    @Test
+    void andSoHasAWithdrawal() {
+        cluster = new Lockstep(PRIORITY, "hi=0 lo=0 out=0");
+        Service high = cluster.open("hi", "high");
+        high.session.identify(7);
+        high.put(item(1));
+        cluster.run(5);
+        reopen(0);
+        cluster.open("lo").put(item(2));
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.run(700);
+        Service forwarder = cluster.open("hi", "high");
+        forwarder.session.identify(7);
+        forwarder.session.withdraw(1);
+        cluster.run(400);
+
+        assertThat(reader.taken).containsExactly(item(2));
+    }
+
+    private void reopen(int shard) {
+        Admin admin = cluster.host(shard).engine.admin();
+        admin.freeze(1, true, () -> {});
+        cluster.run(5);
+        assertThat(admin.awaitReturns(1)).isTrue();
+        admin.freeze(1, false, () -> {});
+        cluster.run(5);
     }
 
     private Service takeOne(long timeoutNanos) {

@@ -1,0 +1,20 @@
+# A request that came during a change did not count
+
+**Found by** an independent model tester of the core (`faults/change_forgets_arriving_take.py`).
+
+**How it showed.** Readers behind a `lossy` sent their takes while the connector stood still for a change. A put came a second later, and its item was lost. A low put passed a high one in the same way, and a saved put fired although its client had closed the connection.
+
+**Cause.** A frozen part turns requests away, and they are repeated until the connector runs. So they came back in any order, and the first to arrive found the other ports empty.
+
+**Fix.** When a part runs again after a change, or a refused one, its ports that save requests take part in no step for a second (`Admin.awaitReturns`). That is longer than any client or forwarder pauses between tries.
+The change ends when that second is over.
+
+**Failed attempt.** At first only steps that rely on an absence were held. A withdrawal that had been turned away still lost its race (`--side closed`).
+
+**Set aside.** Saving the requests in the frozen part: they would come after its contents have been handed on. Waiting for the very clients that were turned away: an idle session is turned away too and never asks, and the new part may be on another shard.
+
+**What is left out.** A client that needs over a second to come back is treated as one whose request is still on its way.
+
+**Cost.** A change of a connector with a `lossy` or a priority takes a second longer, in which the steps at those ports wait.
+
+**Tests.** `DurableWaitingTest.aTakeThatAFrozenPartTurnedAwayHasTimeToComeBack`, `soHasAHighPut` and `andSoHasAWithdrawal`.
