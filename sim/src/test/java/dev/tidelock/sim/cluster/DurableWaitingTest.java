@@ -322,7 +322,7 @@ class DurableWaitingTest {
 
         writer.put(item(2));
         cluster.run(20);
-        reader.take();
+        reader.session.take(2, NO_TIMEOUT);
         cluster.run(20);
         assertThat(reader.taken).as("once that time is over, the lossy loses").hasSize(1);
     }
