@@ -8,6 +8,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every copy is put back to Monday, and later one gets its disk of the Tuesday that was given up. */
 class AbandonedHistoryTest extends ClusterTest {
+    /** With such a clock a copy counts its terms up from 1, as releases 0.1.0 and 0.2.0 do. */
+    private static final int BEFORE_ANY_DATE = -100_000;
+
     /** 300 records of 10,000 bytes bring a snapshot about. */
     @ParameterizedTest(name = "{0} records of {1} bytes are given up, and {2} of {3} replace them")
     @CsvSource({"5,100,5,100", "300,10000,5,100", "300,10000,600,100", "900,4000,30,100000", "5,100,300,10000"})
@@ -60,6 +63,45 @@ class AbandonedHistoryTest extends ClusterTest {
         cluster.swapWithBackup("a");
         cluster.start("a");
         cluster.assertAllAgree();
+    }
+
+    @ParameterizedTest(name = "the upgrade that was given up logged {0} records of {1} bytes")
+    @CsvSource({"5,100", "600,10000"})
+    void alsoIfTheOthersWentBackToAReleaseThatDatesNoTerms(int givenUp, int givenUpBytes) throws IOException {
+        cluster.day = BEFORE_ANY_DATE;
+        runAndStop(10, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.backUp(id);
+        }
+        List<Long> monday = List.copyOf(cluster.acknowledged);
+        cluster.day = 0;
+        runAndStop(givenUp, givenUpBytes);
+        runAndStop(givenUp, givenUpBytes);
+        for (String id : TestCluster.ABC) {
+            cluster.swapWithBackup(id);
+        }
+        cluster.acknowledged.retainAll(monday);
+        cluster.day = BEFORE_ANY_DATE;
+        runAndStop(5, 100);
+
+        cluster.swapWithBackup("a");
+        cluster.day = 3;
+        runAndStop(1, 100);
+    }
+
+    @ParameterizedTest(name = "{0} records of {1} bytes came after the upgrade")
+    @CsvSource({"5,100", "600,10000"})
+    void twoCopiesFromBeforeTheUpgradeStillFollowTheNewerOne(int later, int laterBytes) throws IOException {
+        cluster.day = BEFORE_ANY_DATE;
+        runAndStop(10, 100);
+        cluster.backUp("b");
+        cluster.backUp("c");
+        cluster.day = 0;
+        runAndStop(later, laterBytes);
+
+        cluster.rollBack("b");
+        cluster.rollBack("c");
+        runAndStop(1, 100);
     }
 
     private void runAndStop(int count, int recordBytes) throws IOException {

@@ -99,6 +99,27 @@ final class Census {
                 .findFirst();
     }
 
+    /**
+     * One of a majority whose logs go on, without dates, beyond the entry after which this one's have them. Its first dated
+     * leader could not have been elected by those, so it is from an upgrade that was taken back. Backups from before an
+     * upgrade end at that entry or sooner.
+     */
+    Optional<String> wentOnUndated(RaftLog own) {
+        Position upgraded = own.lastUndated(own.last().index());
+        Map<String, Answer> against = Maps.filterValues(
+                answers,
+                answer -> !answer.incomplete()
+                        && !Terms.isDated(answer.position().term())
+                        && !upgraded.reaches(answer.position()));
+        if (upgraded.equals(own.last()) || !own.members().isQuorum(against::containsKey)) {
+            return Optional.empty();
+        }
+        return against.entrySet().stream()
+                .max(Comparator.comparing(rival -> rival.getValue().position()))
+                .filter(rival -> rival.getValue().members().isQuorum(against::containsKey))
+                .map(Map.Entry::getKey);
+    }
+
     /** The servers whose answers are still needed. */
     List<String> missing() {
         Answer newest = newest();

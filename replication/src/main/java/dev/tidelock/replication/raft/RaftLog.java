@@ -32,6 +32,7 @@ final class RaftLog {
 
     private long baseIndex;
     private Position snapshot;
+    private Position lastUndatedInSnapshot;
     private long commitIndex;
     private Position last;
     private long savedIndex;
@@ -57,6 +58,7 @@ final class RaftLog {
         terms.put(start.index(), start.position().term());
         members.put(start.index(), start.members());
         snapshot = start.position();
+        lastUndatedInSnapshot = start.lastUndated();
         baseIndex = start.index();
         commitIndex = start.index();
         last = positionAt(Math.max(start.index(), stored.lastIndex));
@@ -158,7 +160,16 @@ final class RaftLog {
 
     Checkpoint checkpointAt(long index) {
         return new Checkpoint(
-                positionAt(index), requireNonNull(members.floorEntry(index)).getValue());
+                positionAt(index), requireNonNull(members.floorEntry(index)).getValue(), lastUndated(index));
+    }
+
+    /** The last entry through an index whose term is not {@linkplain Terms dated}. It may lie before the base. */
+    Position lastUndated(long throughIndex) {
+        long index = throughIndex;
+        while (index >= baseIndex && Terms.isDated(positionAt(index).term())) {
+            index = requireNonNull(terms.floorKey(index)) - 1;
+        }
+        return index >= baseIndex ? positionAt(index) : lastUndatedInSnapshot;
     }
 
     /** Takes entries that follow on from one that {@link #matches}. Those that it has already are left as they are. */
@@ -252,6 +263,7 @@ final class RaftLog {
             writes.issue(new Write.Restart(saved.index() + 1));
         }
         snapshot = saved.position();
+        lastUndatedInSnapshot = saved.lastUndated();
         commitTo(saved.index());
     }
 

@@ -23,7 +23,14 @@ final class Terms {
     /** Users of a term take it for 32 bits, and a clock may be wrong by centuries. */
     private static final long LAST_DATED = (1L << 31) - (1L << 28);
 
+    /** Terms that are merely counted, as by releases 0.1.0 and 0.2.0, stay far below this, and any right date is far above. */
+    private static final long FIRST_DATED = 1L << 20;
+
     private Terms() {}
+
+    static boolean isDated(long term) {
+        return term >= FIRST_DATED;
+    }
 
     static long firstAfterStart(long storedTerm, Instant date) {
         long seconds = Duration.between(EPOCH, date).toSeconds();
