@@ -2,14 +2,18 @@ package dev.tidelock.verify;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -19,28 +23,36 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a history from JSON Lines. Fields that it does not know are ignored. */
 final class HistoryFile {
-    /** Keeps numbers as they were written: to an expression, 1.0 is not the same type as 1. */
-    private static final ObjectReader READER = Json.MAPPER
-            .reader()
-            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+    /** A line is one level deeper than its value. */
+    private static final JsonFactory FILES = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(JsonParsers.MAX_DEPTH + 1)
+                    .build())
+            .build();
+
+    private static final ObjectReader READER =
+            Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+    /** The value is JSON, and is not among the fields. */
+    private record Line(ObjectNode fields, @Nullable ByteString value) {}
 
     private HistoryFile() {}
 
     /** A line that is marked {@code drained} goes to both consumers. */
     static void read(Path file, Consumer<Call> sink, Consumer<Call> drained) throws IOException {
-        try (JsonParser parser = READER.createParser(file.toFile())) {
+        try (JsonParser parser = FILES.createParser(file.toFile())) {
             int line = 1;
             try {
                 while (parser.nextToken() != null) {
                     line = parser.currentTokenLocation().getLineNr();
-                    JsonNode fields = READER.readTree(parser);
-                    Call call = call(fields);
+                    Line read = line(parser);
+                    Call call = call(read.fields(), read.value());
                     sink.accept(call);
-                    if (fields.path("drained").booleanValue()) {
+                    if (read.fields().path("drained").booleanValue()) {
                         drained.accept(call);
                     }
                     line++;
@@ -53,8 +65,37 @@ final class HistoryFile {
         }
     }
 
-    private static Call call(JsonNode line) {
-        checkArgument(line.isObject(), "a line must be a JSON object");
+    private static Line line(JsonParser parser) throws IOException {
+        checkArgument(parser.isExpectedStartObjectToken(), "a line must be a JSON object");
+        ObjectNode fields = Json.MAPPER.createObjectNode();
+        ByteString value = null;
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            if (name.equals("value")) {
+                value = copy(parser);
+            } else {
+                fields.set(name, READER.readTree(parser));
+            }
+        }
+        return new Line(fields, value);
+    }
+
+    /** Keeps numbers as they were written: to an expression, 1.0 and 1e0 are not the same type as 1. */
+    private static ByteString copy(JsonParser parser) throws IOException {
+        ByteString.Output bytes = ByteString.newOutput();
+        try (JsonGenerator json = FILES.createGenerator(bytes)) {
+            do {
+                if (parser.currentToken().isNumeric()) {
+                    json.writeNumber(parser.getText());
+                } else {
+                    json.copyCurrentEvent(parser);
+                }
+            } while (!json.getOutputContext().inRoot() && parser.nextToken() != null);
+        }
+        return bytes.toByteString();
+    }
+
+    private static Call call(JsonNode line, @Nullable ByteString value) {
         Outcome outcome = line.hasNonNull("outcome") ? word(line, "outcome", Outcome.values()) : Outcome.UNKNOWN;
         boolean answered = outcome != Outcome.UNKNOWN;
         return new Call(
@@ -62,17 +103,19 @@ final class HistoryFile {
                 text(line, "port"),
                 text(line, "client"),
                 integer(line, "seq"),
-                line.has("value") ? value(line) : null,
+                value == null ? null : value(value, line.path("opaque").asBoolean()),
                 integer(line, "sentNs"),
                 answered ? integer(line, "answeredNs") : Call.NEVER,
                 outcome,
                 line.hasNonNull("step") ? line.get("step").asText() : null);
     }
 
-    private static Value value(JsonNode line) {
-        return line.path("opaque").asBoolean()
-                ? new Value(ByteString.copyFrom(Base64.getDecoder().decode(text(line, "value"))), true)
-                : new Value(Json.write(line.get("value")), false);
+    private static Value value(ByteString json, boolean opaque) {
+        if (!opaque) {
+            return new Value(json, false);
+        }
+        checkArgument(json.byteAt(0) == '"', "\"value\" must be a string");
+        return new Value(ByteString.copyFrom(Base64.getDecoder().decode(Json.read(json, String.class))), true);
     }
 
     private static String text(JsonNode line, String field) {

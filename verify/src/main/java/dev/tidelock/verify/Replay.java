@@ -1,6 +1,7 @@
 package dev.tidelock.verify;
 
 import dev.tidelock.model.Primitive;
+import dev.tidelock.verify.meaning.Filters;
 import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.search.Client;
 import dev.tidelock.verify.search.Item;
@@ -21,12 +22,14 @@ final class Replay {
 
     private final Recording recording;
     private final LiveChecker checker;
+    private final Filters filters;
     private final Map<Item.Ledger, Long> ids = new HashMap<>();
     private final Set<Item.Ledger> tokens = new HashSet<>();
 
     private Replay(Recording recording) {
         this.recording = recording;
         checker = new LiveChecker(recording.name, recording.wiring.connector());
+        filters = new Filters(recording.wiring);
         for (int channel = 0; channel < recording.wiring.channelCount(); channel++) {
             if (recording.wiring.primitive(channel) instanceof Primitive.Fifo fifo) {
                 fifo.initial()
@@ -36,7 +39,7 @@ final class Replay {
     }
 
     /**
-     * Returns a checker that has seen the recording, if every item can be told by its value.
+     * Returns a checker that has seen the recording, if every item can be told by its value, and the filters surely judge it.
      *
      * @param drained whether takes that were still waiting at the end are known to have got nothing
      */
@@ -60,6 +63,7 @@ final class Replay {
         for (Op put : client.ops()) {
             long id = writer.nextId(writer.kind(put.item().value()));
             if (put.items.size() > 1
+                    || filters.mayCostTooMuch(put.item().value())
                     || tokens.contains(put.item().ledger())
                     || ids.put(put.item().ledger(), id) != null) {
                 return false;

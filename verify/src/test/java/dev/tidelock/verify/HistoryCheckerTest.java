@@ -2,6 +2,7 @@ package dev.tidelock.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.Splitter;
 import dev.tidelock.model.Connector;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +23,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class HistoryCheckerTest {
     private static final String SLOT = "\nslot(a?, b!) { #RBA {a, ~b} $m = *, $m' = a {~a, b} b = $m, $m' = * }";
+    private static final String DEEPEST = "[".repeat(1000) + "]".repeat(1000);
     private static final Map<String, String> CONNECTORS = Map.ofEntries(
             Map.entry("sync", "(a, x) { sync(a, x) }"),
             Map.entry("halve", "(a, x) { slot(a, m) transformer<\"2 / value\">(m, x) }" + SLOT),
@@ -249,6 +254,88 @@ class HistoryCheckerTest {
         assertThat(check(new HistoryChecker(Map.of("c", counter)), "x 100 0 9 s")
                         .clean())
                 .isTrue();
+    }
+
+    /** Items pass a buffer and then the channels, and the reader gets {@code got} and no more. */
+    private Findings checkFile(String channels, List<String> put, List<String> got) throws IOException {
+        List<String> lines = new ArrayList<>();
+        String line = """
+                {"op":"%s","port":"c/%s","client":"c","seq":%3$d,"sentNs":%3$d0,"answeredNs":%3$d9,\
+                "outcome":"completed","step":"%3$d","value":%4$s}""";
+        put.forEach(item -> lines.add(line.formatted("put", "a", lines.size() + 1, item)));
+        got.forEach(item -> lines.add(line.formatted("take", "x", lines.size() + 1, item)));
+        String text = Treo.libraryImports() + "\nmain(a, x) { fifo<9>(a, m) " + channels + " }" + SLOT
+                + "\nseek<f:string>(a?, b!) { #RBA {a, b} b = f(a) }";
+        HistoryChecker checker = new HistoryChecker(Map.of("c", Treo.compileText("main", text, Map.of())));
+        checker.read(Files.write(folder.resolve("run.jsonl"), lines));
+        return checker.drained(true).check();
+    }
+
+    private static String transformer(String expression) {
+        return "transformer<\"" + expression + "\">(m, x)";
+    }
+
+    private static String text(int characters) {
+        return '"' + "t".repeat(characters) + '"';
+    }
+
+    static Stream<Arguments> itemsPastALimit() {
+        String search = "value.contains(value)";
+        String doubling = "size([value]" + ".map(x, x + x)".repeat(40) + ") > 0";
+        String filter = "filter<\"" + search + "\">";
+        String seek = "seek<\"" + search + "\">";
+        return Stream.of(
+                arguments(transformer("value.map(x, x + 1)"), "[" + "7,".repeat(10_000) + "7]", "[7]", "[8]"),
+                arguments(transformer("value + value"), text(600_000), text(9), text(18)),
+                arguments(transformer("[value]"), DEEPEST, "[]", "[[]]"),
+                arguments(transformer("value == '' || " + doubling), text(9), text(0), "true"),
+                arguments(transformer(search), text(40_000), text(9), "true"),
+                arguments(filter + "(m, x)", text(40_000), text(9), text(9)),
+                arguments(seek + "(m, x)", text(40_000), text(9), "true"),
+                arguments("slot(m, n) " + seek + "(n, x)", text(40_000), text(9), "true"),
+                arguments("slot(m, n) " + filter + "(n, x)", text(40_000), text(9), text(9)));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("itemsPastALimit")
+    void onlyAnItemPastALimitOfExpressionsMayBeSetAside(String channels, String past, String within, String result)
+            throws IOException {
+        assertThat(checkFile(channels, List.of(past, within), List.of(result)))
+                .isEqualTo(new Findings(List.of(), List.of()));
+        assertThat(checkFile(channels, List.of(within, within), List.of(result)).count())
+                .isOne();
+    }
+
+    @Test
+    void anItemNearTheLimitOfCostMayAlsoArrive() throws IOException {
+        assertThat(checkFile(transformer("value.contains(value)"), List.of(text(20_000)), List.of("true"))
+                        .clean())
+                .isTrue();
+    }
+
+    @Test
+    void valuesAreReadAsTheyWereWritten() throws IOException {
+        assertThat(checkFile(transformer("value * 1.25"), List.of("1.2345678E7"), List.of("15432097.5"))
+                        .clean())
+                .isTrue();
+        List<String> odd = List.of(DEEPEST, "1e99999999999", "\"\\ud800\"");
+        assertThat(checkFile("sync(m, x)", odd, odd).clean()).isTrue();
+        assertThat(checkFile(transformer("size(value)"), List.of(DEEPEST), List.of("1"))
+                        .clean())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.12345678901234567890123, 0.12345678901234567999999, false",
+        "0.12345678901234567890123, 0.12345678901234568, false",
+        "1e400, 2e400, false",
+        "1e-400, 0, false",
+        "0.12345678901234567890123, 123456789012345678901230e-24, true",
+        "-0.0, 0, true"
+    })
+    void everyDigitOfANumberCounts(String put, String got, boolean same) throws IOException {
+        assertThat(checkFile("sync(m, x)", List.of(put), List.of(got)).clean()).isEqualTo(same);
     }
 
     @Test

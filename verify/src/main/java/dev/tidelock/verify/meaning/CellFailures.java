@@ -122,6 +122,9 @@ public final class CellFailures {
         List<Made> values = new ArrayList<>();
         for (int input : wiring.inputs(channel)) {
             for (Made made : arriving(input)) {
+                if (Failures.mayCostTooMuch(wiring.primitive(channel), made.value())) {
+                    failing.addAll(made.from());
+                }
                 try {
                     Failures.onward(wiring.primitive(channel), made.value())
                             .forEach(value -> values.add(new Made(value, made.from())));
@@ -163,7 +166,11 @@ public final class CellFailures {
                     arguments.stream().flatMap(made -> made.from().stream()).collect(Collectors.toSet());
             try {
                 Expression expression = Expression.over(cel.expression(), cel.variables());
-                results.add(new Made(expression.apply(Lists.transform(arguments, Made::value)), from));
+                List<Value> values = Lists.transform(arguments, Made::value);
+                results.add(new Made(expression.apply(values), from));
+                if (expression.mayCostTooMuch(values)) {
+                    failing.addAll(from);
+                }
             } catch (ExpressionFailure _) {
                 failing.addAll(from);
             }

@@ -1,10 +1,12 @@
 package dev.tidelock.verify.meaning;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.UnsignedLong;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
@@ -20,6 +22,7 @@ import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,9 +39,18 @@ import java.util.TreeSet;
 /** A CEL expression over items. The checkers evaluate these themselves, so that they do not trust the servers' code. */
 public final class Expression {
     private static final List<String> ITEM = List.of("value");
+    private static final int MAX_ITERATIONS = 10_000;
+    private static final int MAX_RESULT_BYTES = 1 << 20;
+
+    /** The limit on what one evaluation reads lets any two items through. */
+    private static final long SURELY_READ_BYTES = 4 << 20;
+
+    /** More than the text of any number or time takes. */
+    private static final int SCALAR_UNITS = 16;
+
     private static final CelOptions OPTIONS = CelOptions.current()
             .enableHeterogeneousNumericComparisons(true)
-            .comprehensionMaxIterations(1_000_000)
+            .comprehensionMaxIterations(MAX_ITERATIONS)
             .build();
     private static final Cel CEL =
             Standard.applyTo(CelFactory.plannerCelBuilder()).setOptions(OPTIONS).build();
@@ -51,6 +63,9 @@ public final class Expression {
     private final CelAbstractSyntaxTree tree;
     private final CelRuntime.Program program;
 
+    /** Arguments with fewer bytes than this cannot bring an evaluation to the limit of its cost. */
+    private final long cheapBytes;
+
     private Expression(Source source) {
         variables = source.variables();
         var builder = CEL.toCompilerBuilder();
@@ -61,6 +76,19 @@ public final class Expression {
         } catch (CelException e) {
             throw new IllegalArgumentException("cannot compile " + source.text() + ": " + e.getMessage(), e);
         }
+        List<CelExpr> parts = CelNavigableAst.fromAst(tree)
+                .getRoot()
+                .allNodes()
+                .map(CelNavigableExpr::expr)
+                .toList();
+        long names = parts.stream()
+                .filter(part -> part.getKind() == CelExpr.ExprKind.Kind.IDENT)
+                .count();
+        // Without loops and searches, no part handles more than all the items named and all the constants.
+        long constants = source.text().length() + (long) SCALAR_UNITS * parts.size();
+        cheapBytes = parts.stream().anyMatch(Cost::multiplies)
+                ? 0
+                : (Cost.LIMIT / parts.size() - constants) / Math.max(1, names);
     }
 
     /** The expression of a filter or transformer. */
@@ -98,10 +126,42 @@ public final class Expression {
     }
 
     public Value apply(List<Value> arguments) throws ExpressionFailure {
-        return new Value(Json.write(toJson(run(arguments))), false);
+        Value result;
+        try {
+            result = new Value(Json.write(toJson(run(arguments))), false);
+        } catch (UncheckedIOException _) {
+            throw new ExpressionFailure("the result is nested too deeply");
+        }
+        if (result.size() > MAX_RESULT_BYTES) {
+            throw new ExpressionFailure("the result is too large");
+        }
+        return result;
+    }
+
+    /** Whether a server may find the evaluation too costly, whatever its result is here. */
+    public boolean mayCostTooMuch(List<Value> arguments) {
+        if (bytes(arguments) < cheapBytes) {
+            return false;
+        }
+        Cost cost = new Cost();
+        try {
+            run(arguments, cost);
+        } catch (ExpressionFailure _) {
+            // It has cost what it has cost.
+        }
+        return cost.mayExceedLimit() || bytes(arguments) > SURELY_READ_BYTES;
+    }
+
+    private static long bytes(List<Value> arguments) {
+        return arguments.stream().mapToLong(Value::size).sum();
     }
 
     private Object run(List<Value> arguments) throws ExpressionFailure {
+        return run(arguments, new Cost());
+    }
+
+    @CanIgnoreReturnValue
+    private Object run(List<Value> arguments, Cost cost) throws ExpressionFailure {
         Map<String, Object> bound = new HashMap<>();
         for (int index = 0; index < arguments.size(); index++) {
             Value argument = arguments.get(index);
@@ -111,13 +171,20 @@ public final class Expression {
             bound.put(variables.get(index), toCel(Values.tree(argument)));
         }
         try {
-            return program.eval(bound);
-        } catch (CelEvaluationException e) {
-            throw new ExpressionFailure(String.valueOf(e.getMessage()));
+            Object result = bytes(arguments) < cheapBytes ? program.eval(bound) : program.trace(bound, cost);
+            if (!cost.surelyExceedsLimit()) {
+                return result;
+            }
+        } catch (CelEvaluationException | RuntimeException e) {
+            if (!cost.surelyExceedsLimit()) {
+                Throwables.throwIfUnchecked(e);
+                throw new ExpressionFailure(String.valueOf(e.getMessage()));
+            }
         }
+        throw new ExpressionFailure("it costs more than the limit");
     }
 
-    private static Object toCel(JsonNode node) {
+    static Object toCel(JsonNode node) {
         return switch (node.getNodeType()) {
             case OBJECT -> {
                 Map<String, Object> fields = new LinkedHashMap<>();

@@ -81,6 +81,9 @@ public final class Failures {
                     continue;
                 }
                 Primitive primitive = wiring.primitive(channel);
+                if (mayCostTooMuch(primitive, visit.item())) {
+                    return true;
+                }
                 int[] outputs = wiring.outputs(channel);
                 try {
                     if (primitive instanceof Primitive.Rules automaton) {
@@ -105,6 +108,17 @@ public final class Failures {
             }
         }
         return false;
+    }
+
+    /** Whether the channel is a filter or a transformer that a server may find too costly for the item. */
+    static boolean mayCostTooMuch(Primitive primitive, Value item) {
+        return switch (primitive) {
+            case Primitive.Filter filter ->
+                Expression.overItem(filter.expression()).mayCostTooMuch(List.of(item));
+            case Primitive.Transformer transformer ->
+                Expression.overItem(transformer.expression()).mayCostTooMuch(List.of(item));
+            default -> false;
+        };
     }
 
     static List<Value> onward(Primitive primitive, Value item) throws ExpressionFailure {

@@ -52,6 +52,12 @@ public final class Filters {
         return tests.size() - 1;
     }
 
+    /** Whether a server may set the item aside at some filter, whatever that one's verdict. */
+    public boolean mayCostTooMuch(Value item) {
+        List<Value> arguments = List.of(item);
+        return tests.stream().anyMatch(test -> test.expression().mayCostTooMuch(arguments));
+    }
+
     /** The shape of an item, or of some of its fields. */
     public Shape shape(Value item) {
         ObjectNode known = Json.MAPPER.createObjectNode();

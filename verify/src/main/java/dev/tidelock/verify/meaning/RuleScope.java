@@ -47,6 +47,23 @@ public record RuleScope(IntFunction<@Nullable Value> inputs, IntFunction<@Nullab
     }
 
     private @Nullable Value apply(Term.Cel cel) throws ExpressionFailure {
+        List<Value> arguments = arguments(cel);
+        return arguments == null
+                ? null
+                : Expression.over(cel.expression(), cel.variables()).apply(arguments);
+    }
+
+    /** Whether the term is an expression that a server may find too costly. */
+    boolean mayCostTooMuch(Term term) throws ExpressionFailure {
+        if (!(term instanceof Term.Cel cel)) {
+            return false;
+        }
+        List<Value> arguments = arguments(cel);
+        return arguments != null
+                && Expression.over(cel.expression(), cel.variables()).mayCostTooMuch(arguments);
+    }
+
+    private @Nullable List<Value> arguments(Term.Cel cel) throws ExpressionFailure {
         List<Value> arguments = new ArrayList<>();
         for (Term argument : cel.arguments()) {
             Value value = value(argument);
@@ -55,7 +72,7 @@ public record RuleScope(IntFunction<@Nullable Value> inputs, IntFunction<@Nullab
             }
             arguments.add(value);
         }
-        return Expression.over(cel.expression(), cel.variables()).apply(arguments);
+        return arguments;
     }
 
     public boolean allHold(List<Guard> guards) throws ExpressionFailure {

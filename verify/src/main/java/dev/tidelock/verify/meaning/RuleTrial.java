@@ -8,6 +8,7 @@ import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tries an automaton's rules on an item at one input, knowing its cells but not what its other inputs will bring. */
@@ -43,6 +44,7 @@ final class RuleTrial {
         for (Guard guard : guards) {
             if (scope.knows(RuleScope.parts(guard))) {
                 try {
+                    requireAffordable(RuleScope.parts(guard));
                     if (!scope.allHold(List.of(guard))) {
                         return false;
                     }
@@ -65,6 +67,15 @@ final class RuleTrial {
         if (!scope.knows(RuleScope.parts(term))) {
             throw new ExpressionFailure("it also reads an item that is not known");
         }
+        requireAffordable(RuleScope.parts(term));
         return scope.value(term);
+    }
+
+    private void requireAffordable(Stream<Term> terms) throws ExpressionFailure {
+        for (Term term : terms.toList()) {
+            if (scope.mayCostTooMuch(term)) {
+                throw new ExpressionFailure("it may cost more than the limit");
+            }
+        }
     }
 }

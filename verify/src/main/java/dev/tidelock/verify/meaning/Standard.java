@@ -109,7 +109,7 @@ final class Standard {
         return isIn(sought, map.keySet());
     }
 
-    private static boolean equal(Object left, Object right) {
+    static boolean equal(Object left, Object right) {
         return canonical(left).equals(canonical(right));
     }
 

@@ -1,11 +1,18 @@
 package dev.tidelock.verify.meaning;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.hash.Hashing;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,35 +32,65 @@ public final class Values {
                 || primitive instanceof Primitive.SyncSpout;
     }
 
-    /** Whether both are empty, or both mean the same. */
+    /** Whether both are empty, or a guard finds them equal. To a guard, a number that is no 64-bit integer is a double. */
     public static boolean same(@Nullable Value one, @Nullable Value other) {
         if (one == null || other == null) {
             return one == null && other == null;
         }
-        return one.equals(other) || key(one) == key(other);
+        return one.equals(other)
+                || (!one.opaque()
+                        && !other.opaque()
+                        && Standard.equal(Expression.toCel(tree(one)), Expression.toCel(tree(other))));
     }
 
-    /** A hash that is equal for items that mean the same. */
+    /** A hash that is equal for items that mean the same. Every digit of a number counts. */
     public static long key(Value value) {
-        return value.opaque() ? value.fingerprint() : key(tree(value));
+        if (value.opaque()) {
+            return value.fingerprint();
+        }
+        try (JsonParser parser = Json.MAPPER.createParser(value.bytes().newInput())) {
+            parser.nextToken();
+            return key(parser);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    private static long key(JsonNode node) {
-        long key = node.getNodeType().name().hashCode();
-        if (node.isObject()) {
-            for (Map.Entry<String, JsonNode> field : node.properties()) {
-                key += mix(hash(field.getKey()), key(field.getValue()));
+    private static long key(JsonParser parser) throws IOException {
+        JsonToken token = parser.currentToken();
+        if (token == null) {
+            return 0;
+        }
+        if (token.isNumeric()) {
+            return hash(exactly(parser.getText()));
+        }
+        long key = mix(token.id());
+        if (token == JsonToken.START_OBJECT) {
+            // Of a repeated name the last counts.
+            Map<String, Long> fields = new HashMap<>();
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                parser.nextToken();
+                fields.put(name, mix(hash(name), key(parser)));
             }
-        } else if (node.isArray()) {
-            for (JsonNode element : node) {
-                key = mix(key, key(element));
+            key += fields.values().stream().mapToLong(Long::longValue).sum();
+        } else if (token == JsonToken.START_ARRAY) {
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                key = mix(key, key(parser));
             }
-        } else if (node.isNumber() && Double.isFinite(node.doubleValue())) {
-            key += hash(node.decimalValue().stripTrailingZeros().toString());
         } else {
-            key += hash(node.asText());
+            key += hash(parser.getText());
         }
         return mix(key);
+    }
+
+    /** One text for all ways to write a number. Its exponent may be beyond what a BigDecimal takes. */
+    private static String exactly(String number) {
+        int mark = Math.max(number.indexOf('e'), number.indexOf('E'));
+        BigDecimal digits = new BigDecimal(mark < 0 ? number : number.substring(0, mark)).stripTrailingZeros();
+        BigInteger exponent = mark < 0 ? BigInteger.ZERO : new BigInteger(number.substring(mark + 1));
+        return digits.signum() == 0
+                ? "0"
+                : digits.unscaledValue() + "e" + exponent.subtract(BigInteger.valueOf(digits.scale()));
     }
 
     public static long hash(CharSequence text) {

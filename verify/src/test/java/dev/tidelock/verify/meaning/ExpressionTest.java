@@ -22,6 +22,16 @@ class ExpressionTest {
     }
 
     @Test
+    void guardsCompareLongNumbersAsDoubles() {
+        assertThat(Values.same(Value.json("0.12345678901234567890123"), Value.json("0.12345678901234568")))
+                .isTrue();
+        assertThat(Values.same(Value.json("100000000000000000001"), Value.json("1e20")))
+                .isTrue();
+        assertThat(Values.same(Value.json("9007199254740993"), Value.json("9007199254740992.0")))
+                .isFalse();
+    }
+
+    @Test
     void computedNumbersAndTextsCompareAsTheStandardSays() throws ExpressionFailure {
         for (String truth : List.of(
                 "-value >= 0 && -value == 0 && !(0u > -value) && -value in [0] && [-value] == [0] && value in {0: 1}",
