@@ -154,7 +154,8 @@ final class Gate {
 
     private void review(Census census) {
         standing().forEach(census::excuseThird);
-        Optional<String> rival = open ? Optional.empty() : census.outvotes(raft.log).or(() -> census.wentOnUndated(raft.log));
+        Optional<String> rival =
+                open ? Optional.empty() : census.outvotes(raft.log).or(() -> census.wentOnUndated(raft.log));
         if (rival.isPresent()) {
             host.diverged(rival.get());
             return;
