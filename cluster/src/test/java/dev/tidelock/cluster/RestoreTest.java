@@ -14,6 +14,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -188,7 +189,7 @@ class RestoreTest {
     private static void rewindView(TestCluster cluster, String server, Deployment row) throws IOException {
         try (var files = new DataFolder(cluster.folder(server), server)) {
             Catalog view = files.load();
-            Catalog beyondTheLog = view.merge(view.resumedAt(view.version() + 1000, List.of(view)));
+            Catalog beyondTheLog = view.merge(view.resumedAt(view.version() + 1000, List.of(view), Position.EMPTY));
             files.save(Catalogs.edited(beyondTheLog, edit -> edit.put(row)));
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.replication;
 
+import dev.tidelock.replication.raft.Position;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,12 @@ public interface Group extends Appender, AutoCloseable {
     CompletableFuture<Void> forceMembers(Collection<String> survivors);
 
     GroupStatus status();
+
+    /**
+     * The last entry of this copy's log from before terms were dated, as by an earlier release, if dated ones follow it.
+     * Otherwise {@link Position#EMPTY}.
+     */
+    Position upgradedAfter();
 
     /** Stops the copy and keeps its files. Waits for the state machine's last call, so not on the apply thread. */
     @Override

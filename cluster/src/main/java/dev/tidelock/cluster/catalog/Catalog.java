@@ -1,8 +1,10 @@
 package dev.tidelock.cluster.catalog;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.replication.raft.Position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,9 @@ public record Catalog(
 
     /** With a server's id, the setting that names a version which has all that the server then had to tell. */
     static final String REPORTED = "reported-";
+
+    /** The setting with the term and index of the last entry that an earlier release wrote in the catalog's log. */
+    private static final String UPGRADED_AFTER = "upgraded-after";
 
     public Catalog {
         if (format < 1 || format > FORMAT) {
@@ -82,21 +87,34 @@ public record Catalog(
 
     /** Whether {@code other} has a row that is later than this one's, or missing here. */
     public boolean lacks(Catalog other) {
-        return !(other.servers.laterThan(servers).isEmpty()
-                && other.shards.laterThan(shards).isEmpty()
-                && other.deployments.laterThan(deployments).isEmpty()
-                && other.settings.laterThan(settings).isEmpty());
+        return !outlasts(other)
+                && !(other.servers.laterThan(servers).isEmpty()
+                        && other.shards.laterThan(shards).isEmpty()
+                        && other.deployments.laterThan(deployments).isEmpty()
+                        && other.settings.laterThan(settings).isEmpty());
     }
 
     /**
      * A delta that skips to version {@code next}, and takes each row from whichever catalog has it latest. Unfinished
      * rollouts are stamped anew too, since their shards may have had orders that no catalog remembers. So are the rows
-     * that the others have skipped, if this catalog was put back after an even older one.
+     * that the others have skipped, if this catalog was put back after an even older one. A view that it then
+     * {@linkplain #outlasts outlasts} gives no rows.
+     *
+     * @param upgraded see {@link dev.tidelock.replication.Group#upgradedAfter}
      */
-    public Catalog resumedAt(long next, List<Catalog> others) {
+    public Catalog resumedAt(long next, List<Catalog> views, Position upgraded) {
+        Position latest = views.stream()
+                .map(Catalog::upgradedAfter)
+                .reduce(Comparators.max(upgraded, upgradedAfter()), Comparators::max);
+        List<Catalog> others =
+                views.stream().filter(view -> !view.wasUpgradedBefore(latest)).toList();
         Map<String, Table.Row<Deployment>> unfinished = Maps.filterValues(
                 deployments.rows(), row -> !row.value().stage().settled());
-        var skip = new Table<>(Map.of(SKIPPED_AFTER + version, new Table.Row<>(next, Long.toString(next))));
+        Map<String, Table.Row<String>> notes = new HashMap<>();
+        notes.put(SKIPPED_AFTER + version, new Table.Row<>(next, Long.toString(next)));
+        if (!latest.equals(upgradedAfter())) {
+            notes.put(UPGRADED_AFTER, new Table.Row<>(next, latest.term() + " " + latest.index()));
+        }
         Catalog skipped = since(others.stream()
                 .filter(other -> other.version > version)
                 .flatMapToLong(other -> other.lastSharedWith(version).stream())
@@ -104,7 +122,7 @@ public record Catalog(
                 .orElse(version));
         return new Catalog(
                 format,
-                version == 0 ? others.getFirst().clusterId : clusterId,
+                version == 0 ? views.getFirst().clusterId : clusterId,
                 next,
                 skipped.servers.merge(laterRows(others, Catalog::servers)).stamped(next),
                 skipped.shards.merge(laterRows(others, Catalog::shards)).stamped(next),
@@ -114,8 +132,29 @@ public record Catalog(
                         .stamped(next),
                 skipped.settings
                         .merge(laterRows(others, Catalog::settings))
-                        .merge(skip)
+                        .merge(new Table<>(notes))
                         .stamped(next));
+    }
+
+    /**
+     * Whether the view is from an upgrade that was taken back, since the earlier release went on beyond it in this catalog's
+     * history. Its versions are dated and that release's are not, so its rows only seem to be the later.
+     */
+    boolean outlasts(Catalog view) {
+        return view.wasUpgradedBefore(upgradedAfter());
+    }
+
+    private boolean wasUpgradedBefore(Position entry) {
+        return settings.get(UPGRADED_AFTER) != null && upgradedAfter().compareTo(entry) < 0;
+    }
+
+    private Position upgradedAfter() {
+        String noted = settings.get(UPGRADED_AFTER);
+        if (noted == null) {
+            return Position.EMPTY;
+        }
+        int space = noted.indexOf(' ');
+        return new Position(Long.parseLong(noted.substring(0, space)), Long.parseLong(noted.substring(space + 1)));
     }
 
     private <K extends Comparable<K>, V> Table<K, V> laterRows(

@@ -142,7 +142,8 @@ public final class CatalogView {
         if (!delta.isEmpty()) {
             Catalog own = catalog;
             Catalog next = own.merge(Codec.unpack(delta, Catalog.class));
-            adopt(next.hasGivenUp(self, own.version()) ? Codec.unpack(source.apply(0), Catalog.class) : next);
+            boolean givenUp = next.hasGivenUp(self, own.version()) || next.outlasts(own);
+            adopt(givenUp ? Codec.unpack(source.apply(0), Catalog.class) : next);
         }
     }
 

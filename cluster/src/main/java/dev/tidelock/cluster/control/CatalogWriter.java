@@ -9,6 +9,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.Group;
+import dev.tidelock.replication.raft.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -78,12 +79,13 @@ final class CatalogWriter {
     void resume(List<Catalog> views) {
         long beyondLostVersions = 1_000_000;
         long viewed = views.stream().mapToLong(Catalog::version).max().orElse(0);
+        Position upgraded = group.get().upgradedAfter();
         CompletableFuture<Void> saved;
         synchronized (this) {
             long version = Math.max(
                     Math.max(viewed, ahead.version()) + beyondLostVersions,
                     TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-            saved = append(new CatalogMachine.Entry(ahead.resumedAt(version, views), Map.of()));
+            saved = append(new CatalogMachine.Entry(ahead.resumedAt(version, views, upgraded), Map.of()));
         }
         Waiting.result(saved);
     }

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.replication.raft.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +19,8 @@ class TenuresTest {
 
     private final Catalog backup = heldBy(Catalogs.crowd(2), "s1");
     private final Catalog later = heldBy(backup, "s0");
-    private final Catalog restored = backup.merge(backup.resumedAt(backup.version() + 1000, List.of(backup)));
+    private final Catalog restored =
+            backup.merge(backup.resumedAt(backup.version() + 1000, List.of(backup), Position.EMPTY));
 
     @TempDir
     Path directory;

@@ -9,6 +9,7 @@ import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.raft.Members;
 import dev.tidelock.replication.raft.Message;
+import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.raft.Raft;
 import dev.tidelock.replication.storage.DamagedException;
 import dev.tidelock.replication.storage.Storage;
@@ -290,6 +291,12 @@ public final class Replica implements Group {
         return present != null
                 ? present.status()
                 : new GroupStatus(reason.role(), 0, null, plan.members(), 0, 0, List.of(), reason.waitingFor());
+    }
+
+    @Override
+    public Position upgradedAfter() {
+        Run present = run;
+        return present == null ? Position.EMPTY : present.upgradedAfter();
     }
 
     /** As {@link #close}, without waiting. */

@@ -5,6 +5,7 @@ import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.raft.Host;
 import dev.tidelock.replication.raft.Message;
+import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.raft.Raft;
 import dev.tidelock.replication.raft.Write;
 import dev.tidelock.replication.storage.Entry;
@@ -162,6 +163,10 @@ final class Run implements Host {
     synchronized GroupStatus status() {
         return raft.status(
                 applier.servingTerm() > 0, applier.appliedIndex(), storage.log().bytesAfter(0));
+    }
+
+    synchronized Position upgradedAfter() {
+        return raft.upgradedAfter();
     }
 
     Optional<List<String>> settledMembers() {

@@ -115,6 +115,11 @@ public final class Raft {
         return log.last();
     }
 
+    /** See {@link dev.tidelock.replication.Group#upgradedAfter}. */
+    public Position upgradedAfter() {
+        return Terms.isDated(log.last().term()) ? log.lastUndated(log.last().index()) : Position.EMPTY;
+    }
+
     /** Whether the log has this very entry, and so all that it had before it. */
     public boolean holds(Position position) {
         return position.index() > log.baseIndex()
