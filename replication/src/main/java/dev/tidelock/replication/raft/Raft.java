@@ -117,7 +117,8 @@ public final class Raft {
 
     /** See {@link dev.tidelock.replication.Group#upgradedAfter}. */
     public Position upgradedAfter() {
-        return Terms.isDated(log.last().term()) ? log.lastUndated(log.last().index()) : Position.EMPTY;
+        Position undated = log.lastUndated(log.last().index());
+        return Terms.isDated(log.last().term()) && !Terms.isDated(undated.term()) ? undated : Position.EMPTY;
     }
 
     /** Whether the log has this very entry, and so all that it had before it. */
