@@ -1,5 +1,8 @@
 package dev.tidelock.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,6 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AbandonedHistoryTest extends ClusterTest {
     /** With such a clock a copy counts its terms up from 1, as releases 0.1.0 and 0.2.0 do. */
     private static final int BEFORE_ANY_DATE = -100_000;
+
+    private List<Long> agreed = List.of();
 
     /** 300 records of 10,000 bytes bring a snapshot about. */
     @ParameterizedTest(name = "{0} records of {1} bytes are given up, and {2} of {3} replace them")
@@ -104,11 +109,38 @@ class AbandonedHistoryTest extends ClusterTest {
         runAndStop(1, 100);
     }
 
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void twoCopiesFromAnUndatedHistoryThatWasGivenUpFollowTheUpgradedOne() throws IOException {
+        cluster.day = BEFORE_ANY_DATE;
+        runAndStop(1, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.backUp(id);
+        }
+        List<Long> monday = List.copyOf(cluster.acknowledged);
+        runAndStop(1, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.swapWithBackup(id);
+        }
+        cluster.acknowledged.retainAll(monday);
+        cluster.day = 0;
+        runAndStop(1, 100);
+        List<Long> wanted = List.copyOf(cluster.acknowledged);
+
+        cluster.swapWithBackup("b");
+        cluster.swapWithBackup("c");
+        cluster.acknowledged.retainAll(monday);
+        runAndStop(1, 100);
+
+        assertThatThrownBy(() -> assertThat(agreed).containsAll(wanted)).isInstanceOf(AssertionError.class);
+    }
+
     private void runAndStop(int count, int recordBytes) throws IOException {
         cluster.day++;
         cluster.start("a", "b", "c");
         cluster.commit(count, recordBytes);
         cluster.assertAllAgree();
+        agreed = cluster.server("a").ledger().numbers();
         cluster.kill("a", "b", "c");
     }
 }
