@@ -82,7 +82,7 @@ def case() -> Verdict:
         healthy = c.becomes_healthy(3, 25)
         say("healthy after the second upgrade:", healthy, c.waits())
         items = c.drain("q/out", patience=5)[0]
-    wanted = [3, 4, 5] if args.way == "back" else [1, 2, 3, "trial"]
+    wanted: list[object] = [3, 4, 5] if args.way == "back" else [1, 2, 3, "trial"]
     return healthy and items == wanted, f"the queue gives {items}"
 
 
