@@ -10,4 +10,5 @@
   earlier one.
 - **Cost.** A few allocations for each take. A timed caller that relies on an abandoned take without a timeout hears `Unknown`, not
   `Refused`. A TypeScript promise that loses a `Promise.race` still gets its item, as the library cannot see that.
+- **What it left.** [An interrupt in the midst of a Python call](interrupt-inside-python-call.md).
 - **Test.** `test_an_abandoned_take_leaves_its_item_to_the_next` in the conformance suite, and `CallersTest`.

@@ -1,14 +1,19 @@
 """What the client decides by itself. The conformance suite covers all that needs a cluster."""
 
+import asyncio
 import math
 import pickle
+import socket
 import threading
 import unittest
 from collections import namedtuple
 from concurrent import futures
+from unittest import mock
 
 import tidelock
+import tidelock.aio
 from tidelock import Code, Payload, Pending, TidelockError
+from tidelock._errands import ERRANDS
 from tidelock._pacer import Pacer
 from tidelock._values import to_payload
 
@@ -48,6 +53,26 @@ class Local(unittest.TestCase):
         cluster = tidelock.connect()
         cluster.close()
         self.assertRaisesRegex(TidelockError, "closed", cluster.writer, "queue/in")
+
+    def test_an_opening_ends_the_unfinished_openings_of_its_name_and_no_others(self) -> None:
+        async def open_thrice(address: str) -> list[object]:
+            async with tidelock.aio.connect(address) as cluster:
+                openings = [asyncio.create_task(cluster.reader("q/out", name)) for name in ("a", "b", "a")]
+                await asyncio.wait(openings, return_when=asyncio.FIRST_COMPLETED)
+            return [getattr(end, "code", end) for end in await asyncio.gather(*openings, return_exceptions=True)]
+
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            ends = asyncio.run(open_thrice(f"127.0.0.1:{silent.getsockname()[1]}"))
+        self.assertEqual(ends, [Code.SUPERSEDED, Code.CLOSED, Code.CLOSED])
+
+    def test_an_interrupted_opening_does_not_go_on(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            with tidelock.connect(f"127.0.0.1:{silent.getsockname()[1]}", connect_timeout=3600) as cluster:
+                with mock.patch.object(Pending, "result", side_effect=KeyboardInterrupt):
+                    self.assertRaises(KeyboardInterrupt, cluster.reader, "q/out", "customs")
+                ERRANDS.run(asyncio.sleep(0))
+                for session in list(cluster._connection._sessions):
+                    self.assertIsNotNone(session.closing_since)
 
     def test_an_error_can_cross_to_another_process(self) -> None:
         error = pickle.loads(pickle.dumps(TidelockError(Code.GONE, "too late")))

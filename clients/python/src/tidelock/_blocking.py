@@ -1,23 +1,31 @@
-"""The blocking client, safe to use from any thread."""
+"""The blocking client, safe to use from any thread. `_errands` says how it outlasts an interrupt."""
 
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
+from tidelock._errands import ERRANDS
+from tidelock._errors import TidelockError
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
-from tidelock._ports import Connection, PortReader, PortSession, PortWriter
+from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
 from tidelock._threads import NETWORK, Pending
-from tidelock._values import Completed, Outcome, Refused
-from tidelock._window import Call
+from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
+from tidelock._window import Call, Promise
 
 _Self = TypeVar("_Self", bound="_Blocking")
+_Opened = TypeVar("_Opened", bound="_Blocking")
 
 
 class _Blocking(PortSession):
+    def cancel(self) -> None:
+        """Has the operations that are still waiting refused. Any that wins the race completes as usual."""
+        ERRANDS.ask(self._session.cancel)
+
     def save_done(self) -> None:
         """Returns once the cluster has saved done for all that has been acknowledged so far."""
         saved: Pending[None] = Pending()
-        self._session.save_done(saved)
+        ERRANDS.post(partial(self._session.save_done, saved))
         saved.result()
 
     def close(self) -> None:
@@ -25,13 +33,16 @@ class _Blocking(PortSession):
 
         It gives up after five seconds, and raises if a durable name's done may not be saved.
         """
-        NETWORK.close(self._session.close())
+        ERRANDS.close(self._session.close())
 
     def __enter__(self: _Self) -> _Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _catch_up(self) -> None:
+        ERRANDS.catch_up()
 
 
 class Writer(PortWriter, _Blocking):
@@ -41,51 +52,117 @@ class Writer(PortWriter, _Blocking):
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
         NETWORK.refuse_to_block()
         outcome: Pending[Outcome] = Pending()
-        with self._calling(outcome, timeout) as call:
-            self._admit(value, call)
+        payload, call = to_payload(value), new_call(outcome, timeout)
+        undo = partial(self._session.abandon, call)
+        try:
+            self._admit(payload, call)
             return outcome.result()
+        except TidelockError:
+            raise
+        except BaseException:
+            ERRANDS.due.append(undo)
+            ERRANDS.wake()
+            raise
 
     def submit(self, value: object, timeout: float | None = None) -> Pending[Outcome]:
         """Starts a put, waiting only for room in the window."""
         outcome: Pending[Outcome] = Pending()
-        with self._calling(outcome, timeout) as call:
-            self._admit(value, call)
-        return outcome
+        payload, call = to_payload(value), new_call(outcome, timeout)
+        undo = partial(self._session.abandon, call)
+        try:
+            self._admit(payload, call)
+            return outcome
+        except TidelockError:
+            raise
+        except BaseException:
+            ERRANDS.due.append(undo)
+            ERRANDS.wake()
+            raise
 
     def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
         """Waits again for a put whose outcome was unknown. Putting the value again could double it."""
         outcome: Pending[Outcome] = Pending()
-        with self._repeating(seq, outcome, timeout):
+        call = new_call(outcome, timeout)
+        undo = partial(self._session.abandon_repeat, seq, call)
+        try:
+            ERRANDS.ask(partial(self._session.repeat, seq, call))
             return outcome.result()
+        except BaseException:
+            ERRANDS.due.append(undo)
+            ERRANDS.wake()
+            raise
 
     def kept_outcomes(self) -> list[Completed | Refused]:
         """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
-        return NETWORK.run(self._kept_outcomes())
+        return ERRANDS.run(self._kept_outcomes())
 
-    def _admit(self, value: object, call: Call) -> None:
-        if (admission := self._start(value, call)) is not None:
+    def _admit(self, value: Payload, call: Call) -> None:
+        session = self._session
+        with session.lock:
+            if session.has_room_behind_errands(value):
+                ERRANDS.post(partial(session.put_unattended, value, call))
+                return
+        if (admission := ERRANDS.ask(partial(session.put, value, call, Pending))) is not None:
             cast("Pending[None]", admission).result()
 
 
 class Reader(PortReader, _Blocking):
     """Takes items from one port. `for` keeps takes outstanding, and runs until the reader is closed."""
 
+    # How many errands are due that may give an item back. No later item may pass theirs.
+    _giving_back = 0
+
     def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is interrupted, the next take gets its item."""
         outcome: Pending[Outcome] = Pending()
-        with self._calling(outcome, timeout) as call:
-            self._start(call)
-            return self._claim(call, outcome.result())
+        call = new_call(outcome, timeout)
+        undo = partial(self._give_back, call)
+        try:
+            ERRANDS.ask(partial(self._start, call))
+            return ERRANDS.ask(partial(self._claim, call, outcome.result()))
+        except BaseException:
+            self._giving_back += 1
+            ERRANDS.due.append(undo)
+            ERRANDS.wake()
+            raise
+
+    def acknowledge(self, seq: int) -> None:
+        """Says that the item of take `seq` has been dealt with. Each item needs its own call, in any order."""
+        with self._session.lock:
+            self._session.require_answered(seq)
+            ERRANDS.post(partial(self._release, seq))
 
     def __iter__(self) -> "Reader":
         return self
 
     def __next__(self) -> Completed:
-        while (found := self._poll()) is not None:
-            if isinstance(found, Completed):
-                return found
-            cast("Pending[None]", found).result()
-        raise StopIteration
+        call = new_call(Pending(), None)
+        undo = partial(self._give_back, call)
+        try:
+            if self._subscription is not None and not self._giving_back:
+                self._subscription.lend(call)
+            while not isinstance(call.word, Completed):
+                found = ERRANDS.ask(partial(self._poll_for, call))
+                if found is None:
+                    raise StopIteration
+                if isinstance(found, Pending):
+                    found.result()
+            return call.word
+        except BaseException:
+            self._giving_back += 1
+            ERRANDS.due.append(undo)
+            ERRANDS.wake()
+            raise
+
+    def _give_back(self, call: Call) -> None:
+        self._session.abandon(call)
+        self._giving_back -= 1
+
+    def _poll_for(self, call: Call) -> Completed | Promise | None:
+        found = self._poll()
+        if isinstance(found, Completed):
+            call.word = found
+        return found
 
 
 class Tidelock:
@@ -109,8 +186,7 @@ class Tidelock:
         Without one, a random name is used and erased on closing. `starting_at` numbers operations from that seq; those
         that the cluster has seen get their first outcomes. `keep_outcomes` never says done, and ends no other session.
         """
-        options = SessionOptions(client, starting_at, window, keep_outcomes)
-        return Writer(NETWORK.run(self._connection.open(port, options, puts=True)), Pending)
+        return self._open(Writer, port, SessionOptions(client, starting_at, window, keep_outcomes))
 
     def reader(
         self,
@@ -122,18 +198,28 @@ class Tidelock:
         keep_outcomes: bool = False,
     ) -> Reader:
         """Opens CONNECTOR/PORT for takes, like `writer`. A named reader first gets its unacknowledged items again."""
-        options = SessionOptions(client, starting_at, window, keep_outcomes)
-        return Reader(NETWORK.run(self._connection.open(port, options, puts=False)), Pending)
+        return self._open(Reader, port, SessionOptions(client, starting_at, window, keep_outcomes))
 
     def close(self) -> None:
         """Closes every session that is still open, and then the sockets."""
-        NETWORK.close(self._connection.close())
+        ERRANDS.close(self._connection.close())
 
     def __enter__(self) -> "Tidelock":
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _open(self, kind: type[_Opened], port: str, options: SessionOptions) -> _Opened:
+        def undo() -> None:
+            NETWORK.start(self._connection.give_up(options))
+
+        try:
+            return kind(ERRANDS.run(self._connection.open(port, options, puts=kind is Writer)), Pending)
+        except BaseException:
+            ERRANDS.due.append(undo)
+            ERRANDS.wake()
+            raise
 
 
 def connect(

@@ -3,8 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 
 from tidelock._errors import Code, TidelockError
 from tidelock._kept import KeptPuts
@@ -12,11 +11,11 @@ from tidelock._options import ClusterOptions, SessionOptions
 from tidelock._servers import Servers
 from tidelock._session import Session
 from tidelock._subscription import Subscription
-from tidelock._values import Completed, Outcome, Refused, to_payload
+from tidelock._values import Completed, Outcome, Refused
 from tidelock._window import NEVER, Call, Promise
 
 
-def _new_call(promise: Promise, timeout: float | None) -> Call:
+def new_call(promise: Promise, timeout: float | None) -> Call:
     if timeout is None:
         return Call(promise, NEVER)
     if math.isnan(timeout):
@@ -37,6 +36,10 @@ class Connection:
     ) -> Session:
         if self._closed:
             raise TidelockError(Code.CLOSED, "the connection is closed")
+        # An earlier opening may have been given up. If it went on, it could reach the cluster last, and end this one.
+        for earlier in [other for other in self._sessions if not other.opened.is_set() and other.port == port]:
+            if options.resume and earlier.options.resume and earlier.options.client == options.client:
+                earlier.end(TidelockError(Code.SUPERSEDED, f"{options.client} has opened {port} again"))
         session = Session(self._servers, port, options, puts, callers_loop, self._sessions.discard)
         if session.failure is None:
             self._sessions.add(session)
@@ -47,6 +50,11 @@ class Connection:
             raise
         session.require_open()
         return session
+
+    async def give_up(self, options: SessionOptions) -> None:
+        """Closes the session that `open` began with these very options, whether or not it has opened yet."""
+        for session in [session for session in self._sessions if session.options is options]:
+            await session.close()
 
     async def close(self) -> None:
         self._closed = True
@@ -73,16 +81,19 @@ class PortSession:
     @property
     def next_seq(self) -> int:
         """The number that the next operation will get."""
+        self._catch_up()
         return self._session.window.next
 
     @property
     def outstanding(self) -> int:
         """How many operations have not settled."""
+        self._catch_up()
         return self._session.window.unsettled
 
     @property
     def room(self) -> int:
         """How many more operations fit the window now. A call that does not fit waits, for at most its timeout."""
+        self._catch_up()
         with self._session.lock:
             return max(0, self._session.window.room()) + self._session.takers.spare()
 
@@ -90,34 +101,13 @@ class PortSession:
         """Has the operations that are still waiting refused. Any that wins the race completes as usual."""
         self._session.cancel()
 
-    @contextmanager
-    def _calling(self, promise: Promise, timeout: float | None) -> Iterator[Call]:
-        """Whatever else than its own error ends the caller's wait, the operation's outcome is not lost with it."""
-        call = _new_call(promise, timeout)
-        try:
-            yield call
-        except BaseException as error:
-            if not isinstance(error, TidelockError):
-                self._session.abandon(call)
-            raise
+    def _catch_up(self) -> None:
+        """Returns once the session shows what all earlier calls have done."""
 
 
 class PortWriter(PortSession):
     async def _kept_outcomes(self) -> list[Completed | Refused]:
         return await KeptPuts(self._session).read()
-
-    def _start(self, value: object, call: Call) -> Promise | None:
-        return self._session.put(to_payload(value), call, self._new_promise)
-
-    @contextmanager
-    def _repeating(self, seq: int, promise: Promise, timeout: float | None) -> Iterator[None]:
-        call = _new_call(promise, timeout)
-        try:
-            self._session.repeat(seq, call)
-            yield
-        finally:
-            with self._session.lock:
-                self._session.putters.abandon_repeat(seq, call)
 
 
 class PortReader(PortSession):
@@ -126,9 +116,14 @@ class PortReader(PortSession):
     def acknowledge(self, seq: int) -> None:
         """Says that the item of take `seq` has been dealt with. Each item needs its own call, in any order."""
         with self._session.lock:
-            self._session.acknowledge(seq)
-            if self._subscription is not None:
-                self._subscription.refill()
+            self._session.require_answered(seq)
+            self._release(seq)
+
+    def _release(self, seq: int) -> None:
+        """Needs the session's lock."""
+        self._session.release(seq)
+        if self._subscription is not None:
+            self._subscription.refill()
 
     def _claim(self, call: Call, told: Outcome) -> Outcome:
         with self._session.lock:

@@ -31,6 +31,10 @@ class Putters:
     def heard_through(self) -> int:
         return next(iter(self._held), sys.maxsize) - 1
 
+    def has_room_for(self, count: int, bytes_each: int) -> bool:
+        within_kept = self._window.next + count - 1 - self.heard_through() <= _KEPT_OUTCOMES
+        return within_kept and not self.backlog and self._window.room(count * bytes_each) >= count
+
     def add(self, value: Payload, call: Call) -> None:
         """The window must have room. The cluster would never accept a put too far above a held outcome."""
         while self._window.next - self.heard_through() > _KEPT_OUTCOMES:

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from tidelock import _ports_pb2 as wire
 from tidelock._answers import Answers
 from tidelock._done import Done
+from tidelock._errands import ERRANDS
 from tidelock._errors import Code, TidelockError
 from tidelock._link import Link
 from tidelock._options import SessionOptions
@@ -29,6 +30,8 @@ _LAZY_DONE_TICKS = ticks(0.5)
 _EXPIRY_TICKS = ticks(0.1)
 _CLOSE_TICKS = ticks(5)
 _MAX_BACK_OFF_TICKS = ticks(0.2)
+# The largest put that is left to an errand without waiting for it.
+_ERRAND_BYTES = 16 << 10
 
 
 class Session:
@@ -100,6 +103,21 @@ class Session:
             self.flush()
             return None
 
+    def has_room_behind_errands(self, value: Payload) -> bool:
+        """Whether a put is sure to fit even if every errand that is due adds one first. Needs the lock."""
+        small = len(value.data) <= _ERRAND_BYTES
+        return small and self.is_open() and self.putters.has_room_for(len(ERRANDS.due) + 1, _ERRAND_BYTES)
+
+    def put_unattended(self, value: Payload, call: Call) -> None:
+        """For a put that was sure to fit. Its caller has gone on, so an error goes to its promise. Needs the lock."""
+        try:
+            self.require_open()
+            self._has_timeouts |= call.deadline != NEVER
+            self.putters.add(value, call)
+        except TidelockError as error:
+            self.news.append((call.promise, error, None))
+        self.flush()
+
     def take(self, call: Call) -> None:
         with self.lock:
             self.require_open()
@@ -117,17 +135,26 @@ class Session:
         """Its caller has stopped waiting."""
         with self.lock:
             self._callers.abandon(call)
+            self.on_progress()
             self.flush()
 
-    def acknowledge(self, seq: int) -> None:
+    def abandon_repeat(self, seq: int, call: Call) -> None:
         with self.lock:
-            operation = self.window.operations.get(seq)
-            if operation is None and seq < self.window.next:
-                return
-            if operation is None or not isinstance(operation.word, Completed) or not operation.reported:
-                raise ValueError(f"take {seq} on {self.port} has not been answered")
-            if seq in self.takers.unclaimed:
-                raise ValueError(f"take {seq} on {self.port} has not been answered to any caller")
+            self.putters.abandon_repeat(seq, call)
+
+    def require_answered(self, seq: int) -> None:
+        """Needs the lock."""
+        operation = self.window.operations.get(seq)
+        if operation is None and seq < self.window.next:
+            return
+        if operation is None or not isinstance(operation.word, Completed) or not operation.reported:
+            raise ValueError(f"take {seq} on {self.port} has not been answered")
+        if seq in self.takers.unclaimed:
+            raise ValueError(f"take {seq} on {self.port} has not been answered to any caller")
+
+    def release(self, seq: int) -> None:
+        """Its item is acknowledged. Needs the lock."""
+        if seq in self.window.operations:
             self.window.release(seq)
             self._keep_ticking()
             self._admit()
@@ -200,6 +227,8 @@ class Session:
 
     def on_response(self, response: wire.Response) -> None:
         with self.lock:
+            # Puts that were submitted before a rejection must fail with it.
+            ERRANDS.run_due()
             self._keep_ticking()
             self._apply(response)
             self._admit()

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from tidelock._errors import TidelockError
 from tidelock._session import Session
 from tidelock._values import Completed
-from tidelock._window import Promise
+from tidelock._window import Call, Promise
 
 _MIN_STOCK = 64
 _TOO_SOON_SECONDS = 0.4
@@ -42,13 +42,21 @@ class Subscription:
             raise word
         return word
 
+    def lend(self, call: Call) -> None:
+        """Moves the next item to the call in a single step, if `poll` would do no more. `abandon` gives it back."""
+        session = self._session
+        with session.lock:
+            unclaimed = session.takers.unclaimed
+            if unclaimed and session.is_open() and not self._is_low():
+                seq, word = next(iter(unclaimed.items()))
+                if isinstance(word, Completed):
+                    call.word = word
+                    del unclaimed[seq]
+
     def refill(self) -> None:
         """Needs the session's lock."""
         session, window = self._session, self._session.window
-        outstanding = session.takers.spare()
-        if outstanding > self._stock // 2 or window.room() <= 0:
-            return
-        if not session.is_open():
+        if not (self._is_low() and session.is_open()):
             return
         now = time.monotonic()
         if now - self._topped_up_at < _TOO_SOON_SECONDS:
@@ -57,9 +65,12 @@ class Subscription:
             self._stock = max(_MIN_STOCK, self._stock // 2)
         self._stock = min(self._stock, session.options.window)
         self._topped_up_at = now
-        for _ in range(min(window.room(), self._stock - outstanding)):
+        for _ in range(min(window.room(), self._stock - session.takers.spare())):
             session.takers.start(None)
         session.flush()
+
+    def _is_low(self) -> bool:
+        return self._session.takers.spare() <= self._stock // 2 and self._session.window.room() > 0
 
     def _on_progress(self) -> None:
         session = self._session

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Coroutine
 from concurrent import futures
 from concurrent.futures import Future
-from typing import Any, Generic, TypeVar, cast
+from typing import Any, Generic, TypeVar
 
 import grpc
 
@@ -27,31 +27,20 @@ class _Network:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._thread: threading.Thread | None = None
 
-    def run(self, work: Coroutine[None, None, _Result]) -> _Result:
-        self.refuse_to_block()
-        return self._start(work).result()
-
-    def close(self, closing: Coroutine[None, None, None]) -> None:
-        """Like `run`. A signal handler that holds up the network cannot wait for it, so then the process does."""
-        if cast(Any, LOCK)._is_owned():
-            threading.Thread(target=self.run, args=[closing], name="tidelock-close", daemon=False).start()
-        else:
-            self.run(closing)
-
     async def call(self, work: Coroutine[None, None, _Result]) -> _Result:
         """Waits on the caller's loop. Cancelling the caller cancels the work."""
-        return await asyncio.wrap_future(self._start(work))
+        return await asyncio.wrap_future(self.start(work))
 
     async def finish(self, work: Coroutine[None, None, None]) -> None:
         """Like `call`, but the work goes on if the caller is cancelled."""
-        started = self._start(work)
+        started = self.start(work)
 
         async def watch() -> None:
             await asyncio.shield(asyncio.wrap_future(started))
 
         await self.call(watch())
 
-    def _start(self, work: Coroutine[None, None, _Result]) -> Future[_Result]:
+    def start(self, work: Coroutine[None, None, _Result]) -> Future[_Result]:
         with LOCK:
             if self._loop is None:
                 self._loop = asyncio.new_event_loop()
@@ -75,13 +64,13 @@ class Pending(Generic[_Result]):
     A standard future costs more than all the rest of a put, so one is made only for a caller who asks.
     """
 
-    __slots__ = ("_word", "_future", "_gate")
+    __slots__ = ("_word", "_future", "_gates")
 
     def __init__(self) -> None:
         self._word: Any = _UNSETTLED
         self._future: Future[_Result] | None = None
-        # Locked until there is a result. Unlike a future's condition, a waiter never holds it against the network.
-        self._gate: threading.Lock | None = None
+        # One for each waiter, locked until there is a result. So no waiter holds up the network or another waiter.
+        self._gates: tuple[threading.Lock, ...] = ()
 
     def done(self) -> bool:
         return self._word is not _UNSETTLED
@@ -99,18 +88,19 @@ class Pending(Generic[_Result]):
         """The same as a standard future, which cannot be cancelled. Its callbacks run on the network thread."""
         with LOCK:
             if self._future is None:
-                self._future = Future()
-                self._future.set_running_or_notify_cancel()
+                future: Future[_Result] = Future()
+                future.set_running_or_notify_cancel()
                 if self._word is not _UNSETTLED:
-                    self._pass_on(self._future)
+                    self._pass_on(future)
+                self._future = future
             return self._future
 
     def set_result(self, word: object, /) -> None:
         """For the client's own use."""
         with LOCK:
             self._word = word
-            future, gate = self._future, self._gate
-        if gate is not None:
+            future, gates = self._future, self._gates
+        for gate in gates:
             gate.release()
         if future is not None:
             self._pass_on(future)
@@ -122,13 +112,13 @@ class Pending(Generic[_Result]):
         with LOCK:
             if self._word is not _UNSETTLED:
                 return
-            if self._gate is None:
-                gate = threading.Lock()
-                gate.acquire()
-                self._gate = gate
-        if not self._gate.acquire(timeout=-1 if timeout is None else max(0, timeout)):
+            gate = threading.Lock()
+            gate.acquire()
+            self._gates += (gate,)
+        if not gate.acquire(timeout=-1 if timeout is None else max(0, timeout)):
+            with LOCK:
+                self._gates = tuple(other for other in self._gates if other is not gate)
             raise futures.TimeoutError
-        self._gate.release()
 
     def _pass_on(self, future: Future[_Result]) -> None:
         if isinstance(self._word, BaseException):

@@ -1,16 +1,18 @@
 """The client for asyncio. Use a connection and its sessions from one event loop. Timeouts are in seconds."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar, cast
 
+from tidelock._errors import TidelockError
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
-from tidelock._ports import Connection, PortReader, PortSession, PortWriter
+from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
 from tidelock._session import Session
 from tidelock._threads import NETWORK
-from tidelock._values import Completed, Outcome, Refused
-from tidelock._window import Call
+from tidelock._values import Completed, Outcome, Refused, to_payload
+from tidelock._window import Call, Promise
 
 __all__ = ["Reader", "Tidelock", "Writer", "connect"]
 
@@ -36,6 +38,17 @@ class _Awaiting(PortSession):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    @contextmanager
+    def _calling(self, promise: Promise, timeout: float | None) -> Iterator[Call]:
+        """Whatever else than its own error ends the caller's wait, the operation's outcome is not lost with it."""
+        call = new_call(promise, timeout)
+        try:
+            yield call
+        except BaseException as error:
+            if not isinstance(error, TidelockError):
+                self._session.abandon(call)
+            raise
 
 
 class Writer(PortWriter, _Awaiting):
@@ -66,8 +79,17 @@ class Writer(PortWriter, _Awaiting):
         return await NETWORK.call(self._kept_outcomes())
 
     async def _admit(self, value: object, call: Call) -> None:
-        if (admission := self._start(value, call)) is not None:
+        if (admission := self._session.put(to_payload(value), call, asyncio.Future)) is not None:
             await cast("asyncio.Future[None]", admission)
+
+    @contextmanager
+    def _repeating(self, seq: int, promise: Promise, timeout: float | None) -> Iterator[None]:
+        call = new_call(promise, timeout)
+        try:
+            self._session.repeat(seq, call)
+            yield
+        finally:
+            self._session.abandon_repeat(seq, call)
 
 
 class Reader(PortReader, _Awaiting):
