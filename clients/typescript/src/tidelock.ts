@@ -44,7 +44,15 @@ export class Tidelock {
 
   async #open(port: string, options: SessionOptions, puts: boolean): Promise<Session> {
     if (this.#closed) throw new TidelockError("CLOSED", "the connection is closed");
-    const session = new Session(this.#servers, port, new SessionSettings(options), puts);
+    const settings = new SessionSettings(options);
+    // An earlier opening may have been given up. If it went on, it could reach the cluster last, and end this one.
+    for (const earlier of this.#sessions) {
+      const sameName = earlier.port === port && earlier.settings.client === settings.client;
+      if (sameName && settings.resume && earlier.settings.resume && !earlier.atOpen) {
+        earlier.end(new TidelockError("SUPERSEDED", `${settings.client} has opened ${port} again`));
+      }
+    }
+    const session = new Session(this.#servers, port, settings, puts);
     this.#sessions = [...this.#sessions.filter((other) => !other.failure), session];
     while (!session.atOpen && !session.failure) await session.changed();
     session.requireOpen();

@@ -49,6 +49,11 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
         return session.room();
     }
 
+    /** Whether it still takes calls, which it does not once it is closing or has failed. */
+    public boolean isOpen() {
+        return session.isOpen();
+    }
+
     /** Has the operations that are still waiting refused. Any that wins the race completes as usual. */
     public void cancel() {
         session.cancel();

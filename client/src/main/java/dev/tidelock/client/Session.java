@@ -9,6 +9,7 @@ import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import io.netty.channel.EventLoop;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +62,7 @@ final class Session implements Link.Listener {
     private long closingSinceTick = -1;
     private long backOffUntilTick;
     private int backOffTicks;
+    private boolean started;
     private boolean flushSoon;
     private boolean flushLater;
     private boolean hasTimeouts;
@@ -79,23 +81,47 @@ final class Session implements Link.Listener {
         window = new Window(options.window());
         takers = new Takers(window, news);
         answers = new Answers(window, puts ? putters : takers);
-        boolean resume = !options.forgetOnClose() && !options.shared();
         Open open = Open.newBuilder()
                 .setPort(port)
                 .setClient(options.client())
-                .setResume(resume)
+                .setResume(resumes())
                 .setAcceptsFeeds(!puts && !options.shared())
                 .setNear(servers.options().addresses().get(0))
                 .build();
         link = new Link(servers, open, this);
     }
 
-    CompletableFuture<Session> open() {
+    /**
+     * An earlier opening of the name, among the connection's {@code sessions}, may have been given up. It ends here,
+     * since it could otherwise reach the cluster last, and end this one.
+     */
+    CompletableFuture<Session> open(Collection<Session> sessions) {
         loop.execute(() -> {
+            if (ended.isDone()) {
+                return;
+            }
+            for (Session earlier : sessions) {
+                if (earlier.started && !earlier.opened.isDone() && resumesTheNameOf(earlier)) {
+                    earlier.end(new TidelockException(
+                            Code.SUPERSEDED, options.client() + " has opened " + port + " again"));
+                }
+            }
+            started = true;
             servers.loop().addTicker(ticker);
             link.start();
         });
         return opened;
+    }
+
+    private boolean resumes() {
+        return !options.forgetOnClose() && !options.shared();
+    }
+
+    private boolean resumesTheNameOf(Session other) {
+        return resumes()
+                && other.resumes()
+                && port.equals(other.port)
+                && options.client().equals(other.options.client());
     }
 
     synchronized Opened atOpen() {
@@ -130,7 +156,7 @@ final class Session implements Link.Listener {
         }
         call.seq = window.next();
         putters.makeRoomFor(call.seq, port);
-        if (call.hearsOnce && !options.forgetOnClose() && !options.shared()) {
+        if (call.hearsOnce && resumes()) {
             putters.hold(call);
         }
         window.add(value, call);
@@ -440,7 +466,7 @@ final class Session implements Link.Listener {
         return closingSinceTick >= 0;
     }
 
-    private boolean isOpen() {
+    synchronized boolean isOpen() {
         return failure == null && !isClosing() && answers.gapError() == null;
     }
 

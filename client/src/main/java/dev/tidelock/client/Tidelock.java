@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 
 /**
  * A connection to a cluster, safe to use from any thread. It dials servers as its sessions need them.
@@ -50,11 +51,11 @@ public final class Tidelock implements AutoCloseable {
     }
 
     public PortWriter writer(String port, SessionOptions options) {
-        return Futures.await(open(port, options, true).thenApply(PortWriter::new));
+        return new PortWriter(open(port, options, true));
     }
 
     public CompletableFuture<PortWriter> writerAsync(String port, SessionOptions options) {
-        return Futures.offLoop(open(port, options, true).thenApply(PortWriter::new), Futures.POOL);
+        return openAsync(port, options, true, PortWriter::new);
     }
 
     /** Opens {@code CONNECTOR/PORT} under a throwaway name. A crash strands the items that it had not handled. */
@@ -68,11 +69,11 @@ public final class Tidelock implements AutoCloseable {
     }
 
     public PortReader reader(String port, SessionOptions options) {
-        return Futures.await(open(port, options, false).thenApply(PortReader::new));
+        return new PortReader(open(port, options, false));
     }
 
     public CompletableFuture<PortReader> readerAsync(String port, SessionOptions options) {
-        return Futures.offLoop(open(port, options, false).thenApply(PortReader::new), Futures.POOL);
+        return openAsync(port, options, false, PortReader::new);
     }
 
     public AdminClient admin() {
@@ -94,6 +95,11 @@ public final class Tidelock implements AutoCloseable {
         return Futures.offLoop(shutDown(), Futures.POOL);
     }
 
+    /** How many sessions are open or opening. */
+    int sessionCount() {
+        return sessions.size();
+    }
+
     private CompletableFuture<Void> shutDown() {
         closed = true;
         CompletableFuture<?>[] closing =
@@ -101,12 +107,37 @@ public final class Tidelock implements AutoCloseable {
         return CompletableFuture.allOf(closing).whenCompleteAsync((nothing, error) -> servers.close(), executor());
     }
 
-    private CompletableFuture<Session> open(String port, SessionOptions options, boolean puts) {
+    private Session open(String port, SessionOptions options, boolean puts) {
+        Loop.refuseToBlock();
+        Session session = newSession(port, options, puts);
+        try {
+            return Futures.await(session.open(sessions));
+        } catch (TidelockException e) {
+            var unused = session.close();
+            throw e;
+        }
+    }
+
+    /** A session whose future ends without it, as by a timeout, is closed. */
+    private <T> CompletableFuture<T> openAsync(
+            String port, SessionOptions options, boolean puts, Function<Session, T> wrap) {
+        Session session = newSession(port, options, puts);
+        CompletableFuture<T> opening = session.open(sessions).thenApply(wrap);
+        CompletableFuture<T> handed = Futures.offLoop(opening, Futures.POOL);
+        var unused = handed.whenComplete((result, error) -> {
+            if (result == null || opening.isCompletedExceptionally() || !result.equals(opening.getNow(null))) {
+                var unusedToo = session.close();
+            }
+        });
+        return handed;
+    }
+
+    private Session newSession(String port, SessionOptions options, boolean puts) {
         if (closed) {
             throw new TidelockException(TidelockException.Code.CLOSED, "the connection is closed");
         }
         Session session = new Session(servers, port, options, puts, sessions::remove);
         sessions.add(session);
-        return session.open();
+        return session;
     }
 }

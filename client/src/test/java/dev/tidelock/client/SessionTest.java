@@ -8,7 +8,9 @@ import dev.tidelock.client.proto.Error;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -167,6 +169,30 @@ class SessionTest extends ClientFixture {
     void openingNamesWhatIsWrong() {
         assertFails(Code.NOT_FOUND, () -> connection.writer("queue/nothing"));
         assertFails(Code.WRONG_DIRECTION, () -> connection.writer("queue/out"));
+    }
+
+    @Test
+    void anOpeningEndsTheUnfinishedOpeningsOfItsNameAndNoOthers() {
+        cluster.disconnect("queue/out");
+        var first = connection.readerAsync("queue/out", SessionOptions.named("customs"));
+        var other = connection.readerAsync("queue/out", SessionOptions.named("audit"));
+        var retry = connection.readerAsync("queue/out", SessionOptions.named("customs"));
+
+        assertFails(Code.SUPERSEDED, () -> Futures.await(first));
+        cluster.reconnect("queue/out");
+        assertThat(List.of(other.join(), retry.join())).allMatch(PortReader::isOpen);
+    }
+
+    @Test
+    void anOpeningThatWasGivenUpDoesNotGoOn() throws InterruptedException, ExecutionException {
+        cluster.disconnect("queue/out");
+        connection.readerAsync("queue/out", SessionOptions.named("cancelled")).cancel(false);
+        connection.readerAsync("queue/out", SessionOptions.named("late")).completeExceptionally(new TimeoutException());
+        Thread.currentThread().interrupt();
+        assertFails(Code.CLOSED, () -> connection.reader("queue/out", "interrupted"));
+        assertThat(Thread.interrupted()).isTrue();
+
+        assertThat(connection.executor().submit(connection::sessionCount).get()).isZero();
     }
 
     @Test
