@@ -13,6 +13,9 @@
 goes on from another session's latest handler to all that that session has yet to complete. The library records direct joins itself, so those need no `Unsafe`.
 The next turn waits for all handlers. `orOneForTheOtherHandlerItself` guards a case that the old rule let through.
 
+An independent model tester of the clients found the second case too, on the code before this fix: `faults/joined_future_passes_others.py` lost 17 or 18 of 20 items.
+It passes since, with a writer's futures as well.
+
 **Cost.** A future keeps a list of its stages until its handlers have run. A handler that holds a lock while it joins another session's future hangs if that
 session's running handler needs the lock, as it did in 0.2.0.
 

@@ -9,6 +9,6 @@
 
 **Fix.** Such a note goes where 0.2.0 left its own.
 
-**Cost.** Clusters of 0.2.0 share their notes, as they did.
+**Cost.** Clusters of 0.2.0 share their notes, as they did. [New clusters erased them too](new-cluster-erases-old-note.md), at first.
 
 **Test.** `WrittenItemsTest.aNoteOutlastsTheUpgradeOfServersThatDidNotNameTheirCluster`.

@@ -45,8 +45,11 @@ final class LocalNote {
     }
 
     List<String> read() throws IOException {
-        Path found = Files.isRegularFile(file) ? file : unnamed;
-        return Files.isRegularFile(found) ? Files.readAllLines(found) : List.of();
+        if (Files.isRegularFile(file)) {
+            return Files.readAllLines(file);
+        }
+        List<String> lines = readUnnamed();
+        return Files.exists(dismissal(lines)) ? List.of() : lines;
     }
 
     void write(Iterable<String> lines) throws IOException {
@@ -55,9 +58,20 @@ final class LocalNote {
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
+    /** A note that names no cluster may be another's, so it stays, and only this cluster no longer sees it. */
     void delete() throws IOException {
-        if (!Files.deleteIfExists(file)) {
-            Files.deleteIfExists(unnamed);
+        Files.deleteIfExists(file);
+        List<String> lines = readUnnamed();
+        if (!lines.isEmpty()) {
+            Files.write(dismissal(lines), List.of());
         }
+    }
+
+    private List<String> readUnnamed() throws IOException {
+        return Files.isRegularFile(unnamed) ? Files.readAllLines(unnamed) : List.of();
+    }
+
+    private Path dismissal(List<String> lines) {
+        return folder.resolve(hash(file.getFileName() + "\n" + String.join("\n", lines)));
     }
 }

@@ -3,6 +3,7 @@ package dev.tidelock.cli.command;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.PortReader;
+import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.model.Json;
 import java.io.FileDescriptor;
@@ -46,6 +47,7 @@ final class TakeStream {
     private long asked;
     private long written;
     private long unwritten;
+    private long releasedSeq;
     private long lastItemNanos = System.nanoTime();
     private Events.@Nullable Event setback;
 
@@ -58,6 +60,7 @@ final class TakeStream {
         this.keptOnly = keptOnly;
         this.count = count;
         wanted = count;
+        releasedSeq = reader.doneAtOpen();
         writtenItems = keeping ? null : new WrittenItems(reader);
     }
 
@@ -100,7 +103,7 @@ final class TakeStream {
      * takes all go at once, so that a repeat asks for the same.
      */
     private void ask(@Nullable Duration timeout) {
-        long ahead = options.seq != null ? wanted : Math.min(wanted, Math.min(TAKES_AHEAD_MAX, written + 1));
+        long ahead = options.seq != null ? wanted : Math.min(wanted, takesAhead());
         if (wanted == 0) {
             events.end();
         } else if (asked <= ahead / 2) {
@@ -112,6 +115,16 @@ final class TakeStream {
                 events.end();
             }
         }
+    }
+
+    /**
+     * Kept refusals may fill the reader's window behind an item. A further take would then wait for room, which only
+     * this thread can make, by writing that item.
+     */
+    private long takesAhead() {
+        long keptLeft = reader.nextSeqAtOpen() - 1 - releasedSeq;
+        boolean mayFill = !keptOnly && keptLeft + TAKES_AHEAD_MAX > SessionOptions.MAX_WINDOW;
+        return mayFill ? 1 : Math.min(TAKES_AHEAD_MAX, written + 1);
     }
 
     private @Nullable Duration timeLeft() {
@@ -146,11 +159,12 @@ final class TakeStream {
 
     /** Once the session is closing or has ended, the name's next run would get the item again. */
     private boolean canRelease() {
-        return writtenItems == null || reader.room() > 0;
+        return writtenItems == null || reader.isOpen();
     }
 
     private void release(Outcome.Completed outcome) {
         reader.acknowledge(outcome.seq());
+        releasedSeq = outcome.seq();
         lastItemNanos = System.nanoTime();
         if (writtenItems != null) {
             writtenItems.add(outcome);

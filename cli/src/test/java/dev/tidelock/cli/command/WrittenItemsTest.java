@@ -55,6 +55,21 @@ class WrittenItemsTest {
         assertThat(after.wasWrittenEarlier(FIRST)).isTrue();
     }
 
+    @Test
+    void aClusterForWhichThatNoteIsVoidLeavesItToTheOthers() throws IOException {
+        var before = new WrittenItems(new LocalNote(folder, "", "q/out", "audit"), 1, 0);
+        before.add(FIRST);
+        before.conclude(false);
+
+        var staging = new LocalNote(folder, "staging", "q/out", "audit");
+        new WrittenItems(staging, 1, 0).conclude(true);
+        assertThat(new WrittenItems(staging, 2, 0).wasWrittenEarlier(FIRST)).isFalse();
+        new WrittenItems(new LocalNote(folder, "busy", "q/out", "audit"), 9, 8).conclude(true);
+
+        var after = new WrittenItems(new LocalNote(folder, "live", "q/out", "audit"), 2, 0);
+        assertThat(after.wasWrittenEarlier(FIRST)).isTrue();
+    }
+
     private WrittenItems runAt(long nextSeq) {
         return new WrittenItems(new LocalNote(folder, "live", "q/out", "billing"), nextSeq, 0);
     }

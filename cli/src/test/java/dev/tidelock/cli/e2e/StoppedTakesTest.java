@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -68,6 +72,34 @@ class StoppedTakesTest {
 
         Object[] words = advice.substring(advice.indexOf("take closed/out")).split(" ", -1);
         assertThat(cli.ok(words).lines()).isNotEmpty().isEqualTo(kept);
+    }
+
+    @Test
+    void keptRefusalsThatFillItsWindowDoNotStopIt() throws IOException, InterruptedException {
+        List<String> items = IntStream.range(0, 20)
+                .mapToObj(number -> "[" + number + ",\"" + "x".repeat(number == 10 ? 200_000 : 1) + "\"]")
+                .toList();
+        cli.ok("deploy", "examples/queue.treo", "--name", "crowded");
+        cli.pipe(String.join("\n", items), "put", "crowded/in").exits(0);
+        try (Tidelock earlier = cluster.connect()) {
+            var reader = earlier.reader(
+                    "crowded/out", SessionOptions.named("billing").keepingOutcomes());
+            items.forEach(_ -> reader.acknowledge(reader.take().seq()));
+            for (int batch = 0; batch < 4; batch++) {
+                Stream.generate(() -> reader.takeAsync(Duration.ZERO))
+                        .limit(SessionOptions.MAX_WINDOW / 4)
+                        .toList()
+                        .forEach(CompletableFuture::join);
+            }
+        }
+        cli.ok("put", "crowded/in", "20");
+        Process take = cli.launch("take", "crowded/out", "--client", "billing", "--count", 21, "--timeout", "60s");
+        await().atMost(Cli.PATIENCE).until(() -> take.getInputStream().available() > 1_000);
+        // Time for the refusals to come while the pipe is full. The outcome must be the same if they have not.
+        Thread.sleep(1_000);
+
+        assertThat(take.inputReader(UTF_8).lines()).hasSize(21).startsWith(items.toArray(String[]::new));
+        assertThat(take.waitFor()).isZero();
     }
 
     @Test
