@@ -140,7 +140,7 @@ public record Catalog(
      * Whether the view is from an upgrade that was taken back, since the earlier release went on beyond it in this catalog's
      * history. Its versions are dated and that release's are not, so its rows only seem to be the later.
      */
-    boolean outlasts(Catalog view) {
+    private boolean outlasts(Catalog view) {
         return view.wasUpgradedBefore(upgradedAfter());
     }
 
@@ -183,6 +183,17 @@ public record Catalog(
      */
     public boolean hasGivenUp(String server, long viewed) {
         return reportedAt(server) > viewed && lastSharedWith(viewed).isPresent();
+    }
+
+    /**
+     * Whether a server's view may be of a history that was given up, and has nothing left to tell. Two histories of an
+     * earlier release may have used the same versions, so any view from before the upgrade may be.
+     */
+    boolean replaces(String server, Catalog view) {
+        boolean upgradedSince = view.settings.get(UPGRADED_AFTER) == null && settings.get(UPGRADED_AFTER) != null;
+        return hasGivenUp(server, view.version)
+                || outlasts(view)
+                || (upgradedSince && view.version > 0 && reportedAt(server) > view.version);
     }
 
     /** Whether versions were skipped since the server last told what its view has. */

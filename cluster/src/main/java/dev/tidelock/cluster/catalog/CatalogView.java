@@ -142,8 +142,7 @@ public final class CatalogView {
         if (!delta.isEmpty()) {
             Catalog own = catalog;
             Catalog next = own.merge(Codec.unpack(delta, Catalog.class));
-            boolean givenUp = next.hasGivenUp(self, own.version()) || next.outlasts(own);
-            adopt(givenUp ? Codec.unpack(source.apply(0), Catalog.class) : next);
+            adopt(next.replaces(self, own) ? Codec.unpack(source.apply(0), Catalog.class) : next);
         }
     }
 

@@ -61,6 +61,25 @@ class CatalogTest {
     }
 
     @Test
+    void aViewFromBeforeTheUpgradeIsReplacedThoughTheCatalogHadItsVersion() {
+        Catalog upgraded = later.merge(later.resumedAt(SKIPPED_TO, List.of(later), new Position(2, 10)));
+        Catalog told = Catalogs.edited(upgraded, edit -> edit.noteReport("s3"));
+        Catalog abandoned = Catalogs.edited(earlier, edit -> edit.put(AT_FIRST));
+        assertThat(abandoned.version()).isEqualTo(later.version());
+
+        CatalogView view = new CatalogView(abandoned);
+        view.update("s3", new CatalogView(told)::deltaSince);
+        assertThat(view.get().shards().get(1)).isEqualTo(AT_LAST);
+    }
+
+    @Test
+    void aViewFromBeforeTheUpgradeKeepsItsRowsUntilItsServerHasToldThem() {
+        CatalogView view = new CatalogView(later);
+        view.update("s3", new CatalogView(upgraded(SKIPPED_TO, 10))::deltaSince);
+        assertThat(view.get().shards().get(1)).isEqualTo(AT_LAST);
+    }
+
+    @Test
     void aViewIsGivenUpOnlyOnceItsServerHasToldOfAnother() {
         assertThat(resumed.awaitsReport("s3")).isTrue();
         assertThat(resumed.hasGivenUp("s3", later.version())).isFalse();

@@ -28,7 +28,7 @@ public interface Host {
     /** Called at each of the leader's heartbeats until {@link Raft#snapshotSaved} says that it has arrived. */
     void fetchSnapshot(String leader);
 
-    /** What this copy has is of a history that was given up. The run must end, and the next start empty. */
+    /** What this copy has may be of a history that was given up. The run must end, and the next start empty. */
     void diverged(String server);
 
     /** Whether something beside the copies says that the group has held records. */
