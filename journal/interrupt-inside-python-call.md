@@ -17,8 +17,8 @@ first act after an interrupt. The main thread no longer waits on a standard futu
 **Not tried.** Waiting for the errand in every call is simpler, but would cost two thread switches for each pipelined item. Masking signals does not help, since
 another thread receives them and the handler still runs.
 
-**Cost.** On the main thread, with one server on three shared cores, the medians of four runs were: `submit` 18 µs of CPU instead of 14, an iterated and acknowledged item 15 instead of 10.5, and
-20 to 30% fewer of each a second. A waiting `put` or `take` differed by less than the runs did. The table in docs/python.md was not measured again.
+**Cost.** On the main thread, with one server on three shared cores, the medians of six runs were: `submit` 25 µs of CPU instead of 15, and 40% fewer a second; an iterated and acknowledged
+item 15 µs instead of 11, and 25% fewer. A waiting `put` or `take` took about 15% longer, though the runs differed by more. The table in docs/python.md was not measured again.
 
 **What no library can do.** An interrupt may come between a call's return and the caller's use of the item, as it may at any later line. The item is then unacknowledged, and the name's next session gets it.
 
