@@ -13,4 +13,4 @@ connection would have left a narrow range of sizes with the same fault, so a sta
 
 **Not chosen.** Refusing a deploy by the sum would have turned away connectors that 0.2.0 deploys. The two figures are peaks of different moments.
 
-**Cost.** While a large deploy is checked, the reservations can add up to more than the shared room.
+**Cost.** While a large deploy is checked, the reservations can add up to more than the shared room. That [killed servers whose shards held items](deploy-beside-items-kills-server.md).

@@ -65,5 +65,5 @@ a test suite, that server died. It held two connectors' compiled patterns (85 MB
 
 **Fixed.** The catalog's leader reserved no room for the expressions that its trial start holds, though the server that checked the deploy had. No test shows this alone.
 
-**Open.** A deploy may borrow a sixth of the heap from the shards whether or not they use it, and overlooks a tenth more. `CommonsTest.aDeployIsNotChecked…` is expected to fail.
-Without the loan, or with a smaller one, [a lone deploy](lone-deploy-waits-for-itself.md) within the stated limits is refused. Lending only what the shards have free needs them to report it, and to shrink while it is lent. That was not built.
+**Open.** A deploy overlooks clients that hold up to a tenth of the heap, even beside full shards. It [no longer borrows](deploy-beside-items-kills-server.md) from those. `CommonsTest.aDeployIsNotChecked…` is expected to fail.
+Without the loan, or with a smaller one, [a lone deploy](lone-deploy-waits-for-itself.md) within the stated limits is refused. The shards can also grow while their room is lent.

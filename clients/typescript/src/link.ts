@@ -296,7 +296,9 @@ export class Link {
     if (wasLeader && leader !== "") this.#lostLeader = "";
     this.#rejectedSince = undefined;
     this.#noteCopies(leader, fallbacks);
-    if (leader === "") {
+    if (leader === "" && fallbacks.length === 0) {
+      this.#trouble = `${stream.address} cannot serve the port now; \`status\` may say why`;
+    } else if (leader === "") {
       this.#trouble = "the port's shard has no leader";
     } else if (this.#streams.has(leader)) {
       // Asking the others again is then of use only if that one does not last.

@@ -233,7 +233,9 @@ class Link:
             self._opening.lost_leader = ""
         self._rejected_since = None
         self._note_copies(redirect.leader, redirect.fallbacks)
-        if not redirect.leader:
+        if not redirect.leader and not redirect.fallbacks:
+            self._trouble = f"{stream.address} cannot serve the port now; `status` may say why"
+        elif not redirect.leader:
             self._trouble = "the port's shard has no leader"
         elif redirect.leader in self._streams:
             # Asking the others again is then of use only if that one does not last.

@@ -451,7 +451,9 @@ final class Link {
             rejectedSinceTick = -1;
             noteCopies(redirect.getLeader(), redirect.getFallbacksList());
             if (redirect.getLeader().isEmpty()) {
-                trouble = "the port's shard has no leader";
+                trouble = redirect.getFallbacksCount() == 0
+                        ? address + " cannot serve the port now; `status` may say why"
+                        : "the port's shard has no leader";
                 if (!nextLeader.isEmpty()) {
                     ask(nextLeader);
                 }

@@ -4,7 +4,10 @@ import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,12 +20,19 @@ public final class Commons {
     /** What an idle server takes. */
     private static final long BASE_BYTES = 24 << 20;
 
+    /** Deploys' requests lie in the shards' half. For each byte that the shards hold, so many of theirs lose that room. */
+    private static final int OUSTED_PER_HELD_BYTE = 4;
+
+    /** What the shards do not lend for each byte that they hold, since logs and leaders' stores have it too. */
+    private static final int KEPT_PER_HELD_BYTE = 2;
+
     private static final long SMALL_WORK_BYTES = 1 << 20;
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final long heapBytes;
     private final Duration patience;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final Set<LongSupplier> holders = ConcurrentHashMap.newKeySet();
 
     /** The part of {@link #usedBytes} that is for deploys' requests, which a {@link Workroom} bounds. */
     private long requestBytes;
@@ -39,6 +49,12 @@ public final class Commons {
         connectorBytes = Math.min(bytes, Footprint.limit(heapBytes));
     }
 
+    /** Asks {@code heldBytes} what some shards hold, before each large stage of a deploy, until the result is run. */
+    public Runnable watchShards(LongSupplier heldBytes) {
+        holders.add(heldBytes);
+        return () -> holders.remove(heldBytes);
+    }
+
     public void count(long moreBytes) {
         usedBytes.addAndGet(moreBytes);
     }
@@ -48,7 +64,7 @@ public final class Commons {
         return usedBytes.get() < sizeBytes() ? ownLimit : ownLimit / 4;
     }
 
-    /** Reads a deploy's request and keeps it through the deploy's stages, which therefore do not wait for its room. */
+    /** Reads a deploy's request and keeps it through the deploy's stages, which overlook it while the shards hold little. */
     public <T> T keepRequest(long bytes, Supplier<T> stages) {
         return work(bytes, () -> {
             countRequest(bytes);
@@ -60,17 +76,15 @@ public final class Commons {
         });
     }
 
-    /** Does a stage of a deploy once there is room. It is brief, so it may borrow some of what is kept for the shards. */
+    /** Does a stage of a deploy once there is room. It is brief, so it may borrow some of what the shards leave of their half. */
     public <T> T work(long bytes, Supplier<T> stage) {
         Deadline deadline = Deadline.after(patience);
-        while (!tryTake(bytes)) {
+        long heldBytes = bytes <= SMALL_WORK_BYTES
+                ? 0
+                : holders.stream().mapToLong(LongSupplier::getAsLong).sum();
+        while (!tryTake(bytes, heldBytes)) {
             if (bytes > workBytes() || deadline.passed()) {
-                throw new ClusterException(
-                        bytes > workBytes() ? ClusterException.Kind.REFUSED : ClusterException.Kind.UNAVAILABLE,
-                        ("the deploy would take about %d MiB of a server's memory to check, and the limit is what its"
-                                        + " connectors, clients and other deploys leave, %d MiB")
-                                .formatted(
-                                        Math.ceilDiv(bytes, 1 << 20), Math.max(0, workBytes() - rivalBytes()) >> 20));
+                throw noRoom(bytes, heldBytes);
             }
             Waiting.sleep(POLL);
         }
@@ -91,8 +105,24 @@ public final class Commons {
         return bytes <= Workroom.mostJsonBytes(heapBytes) + SMALL_WORK_BYTES ? 0 : bytes;
     }
 
-    private synchronized boolean tryTake(long bytes) {
-        boolean fits = bytes <= SMALL_WORK_BYTES || rivalBytes() + bytes <= workBytes();
+    /** What a stage could have if it had no rivals. */
+    private synchronized long roomBytes(long heldBytes) {
+        long spareBytes = (heapBytes - connectorBytes) / 2 - KEPT_PER_HELD_BYTE * heldBytes;
+        return Math.min(workBytes(), sizeBytes() + Math.max(0, spareBytes))
+                - Math.min(requestBytes, OUSTED_PER_HELD_BYTE * heldBytes);
+    }
+
+    private synchronized ClusterException noRoom(long bytes, long heldBytes) {
+        long roomBytes = roomBytes(heldBytes);
+        return new ClusterException(
+                bytes > roomBytes ? ClusterException.Kind.REFUSED : ClusterException.Kind.UNAVAILABLE,
+                ("the deploy would take about %d MiB of a server's memory to check, and the limit is what its"
+                                + " connectors, items, clients and deploys leave, %d MiB")
+                        .formatted(Math.ceilDiv(bytes, 1 << 20), Math.max(0, roomBytes - rivalBytes()) >> 20));
+    }
+
+    private synchronized boolean tryTake(long bytes, long heldBytes) {
+        boolean fits = bytes <= SMALL_WORK_BYTES || rivalBytes() + bytes <= roomBytes(heldBytes);
         count(fits ? bytes : 0);
         return fits;
     }

@@ -5,9 +5,11 @@ import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One server's part in the cluster: its copies of shards and of the catalog, and the engines that it leads. */
 public interface Member extends Venue, AutoCloseable {
@@ -30,6 +32,9 @@ public interface Member extends Venue, AutoCloseable {
 
     /** Runs {@code drill}, as often as it pays, before this server takes over a busy shard while still cold. It is told when to stop. */
     void onWarmUp(Consumer<BooleanSupplier> drill);
+
+    /** Has {@code status} show why this server turns all clients away, while {@code source} says so in words that follow "which". */
+    void reportFaults(Supplier<Optional<String>> source);
 
     /** Never blocks. */
     Health health();

@@ -33,9 +33,11 @@ import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a member together. Its pieces are closed in the reverse order of their making. */
@@ -54,6 +56,7 @@ final class RunningMember implements Member {
     private final Directory directory;
     private final AdminDesk admin;
     private final Meter meter;
+    private volatile Supplier<Optional<String>> faults = Optional::empty;
 
     static RunningMember start(MemberConfig config, ServerLoop loop, Disk disk) throws IOException {
         Closer pieces = Closer.create();
@@ -91,6 +94,7 @@ final class RunningMember implements Member {
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders);
         Tally tally = new Tally();
         copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::catchUp);
+        pieces.register(Commons.OF_PROCESS.watchShards(copies::heapBytes)::run);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
@@ -110,7 +114,7 @@ final class RunningMember implements Member {
         new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
         meter = new Meter(copies, view, tally);
         meter.serve(calls);
-        new Queries(copies).serve(calls);
+        new Queries(copies, this::fault).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Regrouping(self.id(), copies, view).serve(calls);
         steward.start();
@@ -166,6 +170,15 @@ final class RunningMember implements Member {
     @Override
     public void onWarmUp(Consumer<BooleanSupplier> drill) {
         warmUps.setDrill(drill);
+    }
+
+    @Override
+    public void reportFaults(Supplier<Optional<String>> source) {
+        faults = source;
+    }
+
+    private Optional<String> fault() {
+        return faults.get();
     }
 
     @Override

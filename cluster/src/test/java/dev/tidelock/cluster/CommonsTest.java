@@ -26,9 +26,10 @@ class CommonsTest {
         long connectorBytes = 42 * MEBIBYTE;
         long shardBytes = (256 * MEBIBYTE - connectorBytes) / 2;
         commons.setConnectorBytes(connectorBytes);
+        var _ = commons.watchShards(() -> shardBytes);
         commons.count(25 * MEBIBYTE);
 
-        long inAllBytes = commons.work(120 * MEBIBYTE, () -> (25 + 120) * MEBIBYTE + connectorBytes + shardBytes);
+        long inAllBytes = commons.work(83 * MEBIBYTE, () -> (25 + 83) * MEBIBYTE + connectorBytes + shardBytes);
 
         assertThatThrownBy(() -> assertThat(inAllBytes).isLessThanOrEqualTo(256 * MEBIBYTE))
                 .isInstanceOf(AssertionError.class);

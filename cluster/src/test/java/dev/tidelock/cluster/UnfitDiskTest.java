@@ -66,6 +66,33 @@ class UnfitDiskTest {
     }
 
     @Test
+    void aServerWhoseDiskHangsStillNoticesThatItsShardsHaveNoLeader() {
+        var hanging = new AtomicBoolean();
+        var stuck = new AtomicBoolean();
+        var mended = new CompletableFuture<Boolean>();
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1")) {
+            cluster.disks.put("c1", intercepted(Disk.class, Disk.LOCAL, () -> {
+                boolean hangs =
+                        hanging.get() && Thread.currentThread().getName().equals("steward");
+                stuck.compareAndSet(false, hangs);
+                return hangs && mended.get();
+            }));
+            cluster.start("a1", "b1", "c1");
+            cluster.awaitWhole();
+            TestCluster.await(cluster.member("c1")::health, Health::ready);
+            try {
+                hanging.set(true);
+                cluster.deploy("queue", "main(in, out) { fifo<8>(in, out) }", TestCluster.at("*", "a"));
+                TestCluster.await(stuck::get, Boolean::booleanValue);
+                cluster.crash("a1", "b1");
+                TestCluster.await(cluster.member("c1")::health, health -> !health.ready());
+            } finally {
+                mended.complete(true);
+            }
+        }
+    }
+
+    @Test
     void aShardFormsWithoutAServerThatJoinsWithAFullDisk() {
         try (TestCluster cluster = TestCluster.start(directory, REPLACE_AFTER, "a1", "b1", "c1")) {
             cluster.disks.put("c2", intercepted(Disk.class, Disk.LOCAL, () -> {

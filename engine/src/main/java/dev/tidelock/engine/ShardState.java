@@ -26,6 +26,9 @@ public interface ShardState {
 
     List<StoredPart> parts();
 
+    /** Roughly what its items, outcomes and clients take of the heap. It visits every client. */
+    long heapBytes();
+
     /** Null unless a running part has this client at this output. */
     @Nullable
     KeptTakes takes(String connector, String port, String client);

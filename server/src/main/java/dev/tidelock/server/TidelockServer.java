@@ -38,6 +38,8 @@ import org.slf4j.LoggerFactory;
 public final class TidelockServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TidelockServer.class);
     private static final Health WARMING_UP = new Health(false, "warming up");
+    /** It names no file, since anybody may ask. */
+    private static final Health TURNING_AWAY = new Health(false, "accepting no token; its log and `status` say why");
 
     private final ServerConfig config;
     private final Member member;
@@ -96,12 +98,13 @@ public final class TidelockServer implements AutoCloseable {
             Closer listeners = parts.register(Closer.create());
             Member member = members.start(memberConfig(config, addresses, credentials), loop);
             parts.register(member::close);
+            member.reportFaults(gatekeeper::fault);
 
             var admin = new AdminApi(member.admin());
             listeners.register(admin::close);
             var cold = new AtomicBoolean(warmUp != null);
             Supplier<Health> health = () -> {
-                Health now = member.health();
+                Health now = gatekeeper.fault().isPresent() ? TURNING_AWAY : member.health();
                 return now.ready() && cold.get() ? WARMING_UP : now;
             };
             var metrics = new Metrics(member::readings, () -> health.get().ready());

@@ -8,6 +8,9 @@ import dev.tidelock.client.Outcome;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.server.Http.Answer;
 import dev.tidelock.server.security.Authority;
 import dev.tidelock.server.security.Grants;
@@ -28,6 +31,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -215,6 +219,8 @@ class CredentialsTest {
                 assertThat(put(as(lost.text()), "orders/in", "crane-thief").status())
                         .isEqualTo(503);
                 assertThat(put).isNotDone();
+                assertThat(as(lost.text()).get("/readyz").status()).isEqualTo(503);
+                awaitCatalogNeeds(needs -> needs.contains("server s2, which accepts no token"));
             } finally {
                 Files.writeString(credentials.revoked(), lost.id());
                 Thread.sleep(1_100);
@@ -222,6 +228,16 @@ class CredentialsTest {
             assertThat(put.join()).isInstanceOf(Outcome.Completed.class);
             assertThat(put(as(lost.text()), "orders/in", "crane-thief").status())
                     .isEqualTo(401);
+            awaitCatalogNeeds(needs -> !needs.contains("token"));
+        }
+    }
+
+    private void awaitCatalogNeeds(Predicate<String> wanted) {
+        Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+        while (!wanted.test(String.valueOf(
+                cluster.admin().status(new Status(null)).catalog().waitingFor()))) {
+            assertThat(deadline.passed()).as("`status` never showed it").isFalse();
+            Waiting.sleep(Duration.ofMillis(20));
         }
     }
 

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Real servers' doors in front of a cluster that a test controls, for states that a real one passes too quickly. */
@@ -139,6 +141,9 @@ final class StubMember implements Member, Directory {
 
     @Override
     public void onWarmUp(Consumer<BooleanSupplier> drill) {}
+
+    @Override
+    public void reportFaults(Supplier<Optional<String>> source) {}
 
     @Override
     public Health health() {

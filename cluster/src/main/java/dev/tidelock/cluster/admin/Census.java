@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class Census {
     private final Catalog catalog;
     private final Map<String, Queries.Survey> surveys;
     private final Map<Integer, Map<String, CopyReport>> reports = new HashMap<>();
+    private final Map<String, String> faults = new TreeMap<>();
     private final Fills fills = new Fills();
     private final List<Enrolment> members;
 
@@ -52,6 +54,9 @@ final class Census {
                     .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
                             .put(server, copy));
             survey.fills().forEach(fills::add);
+            if (survey.fault() != null) {
+                faults.put(server, survey.fault());
+            }
         });
     }
 
@@ -228,6 +233,12 @@ final class Census {
                 needs.add("the copy on " + server + " to catch up");
             }
         }
+        // The catalog's row speaks for servers that lead nothing.
+        faults.forEach((server, fault) -> {
+            if (shard.id() == Shard.CATALOG || server.equals(leader)) {
+                needs.add("server " + server + ", which " + fault);
+            }
+        });
         List<String> later = laterThanOldFolders(shard);
         if (!later.isEmpty()) {
             needs.add("`recover` from " + later.getFirst() + ", if this lasts, since another copy's log is older");

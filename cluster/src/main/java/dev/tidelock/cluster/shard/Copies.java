@@ -115,6 +115,11 @@ public final class Copies {
         return context.tally().recordBytes.sum();
     }
 
+    /** Roughly what the copies hold of the heap, without their connectors. It may wait for them. */
+    public long heapBytes() {
+        return all().stream().mapToLong(Copy::heapBytes).sum();
+    }
+
     /** See {@link Fitness}. */
     public boolean fit() {
         return fitness.isFit();

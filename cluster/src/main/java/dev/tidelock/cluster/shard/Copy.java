@@ -204,6 +204,10 @@ public final class Copy implements LocalCopy {
         return machine instanceof ShardMachine data ? data.holdings().parts() : List.of();
     }
 
+    long heapBytes() {
+        return machine instanceof ShardMachine data ? data.heapBytes() : 0;
+    }
+
     long appliedBytes() {
         return machine instanceof ShardMachine data ? data.appliedBytes() : 0;
     }

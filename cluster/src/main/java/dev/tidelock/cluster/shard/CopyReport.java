@@ -26,4 +26,9 @@ public record CopyReport(
     static CopyReport idle(int shard, String waitingFor) {
         return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, false, waitingFor);
     }
+
+    /** What is left of this report once the server has stopped making them. */
+    CopyReport stalled() {
+        return new CopyReport(shard, false, used, term, members, List.of(), logBytes, stranded, "the disk");
+    }
 }

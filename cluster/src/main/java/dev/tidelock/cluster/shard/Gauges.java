@@ -30,6 +30,7 @@ public final class Gauges {
     // An engine counts from the start of its term; these go on across terms.
     private final Map<String, Long> engineTotals = new ConcurrentHashMap<>();
     private volatile List<CopyReport> reports = List.of();
+    private volatile Deadline reportsExpiry = Deadline.after(Duration.ZERO);
     private volatile long catalogVersion;
 
     public Gauges(Copies copies, Tally tally) {
@@ -39,6 +40,7 @@ public final class Gauges {
 
     void sample(Catalog catalog, List<CopyReport> latest) {
         reports = latest;
+        reportsExpiry = Deadline.after(SAMPLE_LIFE);
         catalogVersion = catalog.version();
         samples.keySet().removeIf(shard -> copies.host(shard) == null);
         for (CopyReport report : latest) {
@@ -76,7 +78,9 @@ public final class Gauges {
             String words = name.replaceAll("([a-z])([A-Z])", "$1 $2").toLowerCase(Locale.ROOT);
             all.add(counter(words.replaceAll("[^a-z0-9]", "_"), "Engines here: " + words.replace('_', ' '), count));
         });
-        reports.forEach(report -> addShard(all, report));
+        // Sampling stands still while the disk hangs, and the copies then take no part.
+        boolean stale = reportsExpiry.passed();
+        reports.forEach(report -> addShard(all, stale ? report.stalled() : report));
         addConnectors(all);
         return all;
     }

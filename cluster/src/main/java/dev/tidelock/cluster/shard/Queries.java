@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,8 +51,15 @@ public final class Queries {
     /** Asks the shard of {@code part} about an end that lies at {@code place}. */
     public record WhyOf(PartOf part, Layout.Place place, End.Kind kind, String name) {}
 
-    /** A server's copies, and the buffers at the shards it leads. */
-    public record Survey(List<CopyReport> copies, List<Fill> fills) {}
+    /**
+     * A server's copies, and the buffers at the shards it leads.
+     *
+     * @param fault why it turns all clients away, in words that follow "which"
+     */
+    public record Survey(
+            List<CopyReport> copies,
+            List<Fill> fills,
+            @Nullable String fault) {}
 
     /**
      * The items in a whole buffer, or in one half of a split one.
@@ -80,8 +89,10 @@ public final class Queries {
     public static final Method<Boolean, Survey> SURVEY = new Method<>("survey", Boolean.class, Survey.class);
 
     private final Copies copies;
+    private final Supplier<Optional<String>> fault;
 
-    public Queries(Copies copies) {
+    public Queries(Copies copies, Supplier<Optional<String>> fault) {
+        this.fault = fault;
         this.copies = copies;
     }
 
@@ -110,7 +121,8 @@ public final class Queries {
                     reports,
                     calls.answers(led, this::fills).values().stream()
                             .flatMap(List::stream)
-                            .toList());
+                            .toList(),
+                    fault.get().orElse(null));
         });
     }
 

@@ -114,6 +114,10 @@ final class ShardMachine implements StateMachine {
         return new Holdings(current().parts(), new HashMap<>(fences));
     }
 
+    synchronized long heapBytes() {
+        return state.heapBytes();
+    }
+
     synchronized OptionalLong heldSince(String connector, long generation) {
         return current().heldSince(connector, generation);
     }

@@ -42,13 +42,13 @@ public final class Steward implements AutoCloseable {
     private volatile boolean closed;
     private volatile boolean joined;
     private volatile List<String> founders = List.of();
-    private volatile Health health = new Health(false, "waiting for the founding servers");
+    private volatile boolean housed;
+    private volatile boolean begun;
 
     // Owned by the thread.
     private final Saves saves;
     private long assignedVersion;
     private boolean assignedConfirmed;
-    private boolean housed;
     private Deadline chores = Deadline.after(Duration.ZERO);
 
     // Guarded by this.
@@ -95,10 +95,6 @@ public final class Steward implements AutoCloseable {
         wake.release();
     }
 
-    public Health health() {
-        return health;
-    }
-
     private synchronized void learnAddresses() {
         Catalog catalog = view.get();
         if (addressedVersion == 0 && view.known()) {
@@ -126,7 +122,7 @@ public final class Steward implements AutoCloseable {
     }
 
     private Duration rest() {
-        if (!health.ready()) {
+        if (!health().ready()) {
             return housed ? UNREADY_ROUND_EVERY : ROUND_EVERY;
         }
         return copies.stored().isEmpty() && copies.fit() ? EMPTY_ROUND_EVERY : ROUND_EVERY;
@@ -172,7 +168,7 @@ public final class Steward implements AutoCloseable {
             copies.all().forEach(Copy::reviewStrays);
         }
         handovers.review(catalog);
-        health = judge(catalog);
+        begun = true;
     }
 
     private void save(Catalog catalog, boolean confirms) {
@@ -186,7 +182,12 @@ public final class Steward implements AutoCloseable {
         }
     }
 
-    private Health judge(Catalog catalog) {
+    /** Judged by the caller, since the steward's thread may be waiting for the disk. */
+    public Health health() {
+        if (closed || !begun) {
+            return new Health(false, closed ? "stopping" : "waiting for the founding servers");
+        }
+        Catalog catalog = view.get();
         Enrolment enrolment = catalog.servers().get(self);
         if (enrolment == null || enrolment.state() == Enrolment.State.REMOVED) {
             return new Health(false, "waiting for the catalog to let this server in");
@@ -211,7 +212,6 @@ public final class Steward implements AutoCloseable {
         closed = true;
         wake.release();
         Uninterruptibles.joinUninterruptibly(thread);
-        health = new Health(false, "stopping");
         handovers.handOverAll(view.get());
         save(view.get(), false);
     }

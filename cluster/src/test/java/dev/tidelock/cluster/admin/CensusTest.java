@@ -59,7 +59,7 @@ class CensusTest {
     }
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
-        var none = new Queries.Survey(List.of(), List.of());
+        var none = new Queries.Survey(List.of(), List.of(), null);
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -71,7 +71,7 @@ class CensusTest {
     }
 
     private static Census census(List<String> leadersMembers, long thirdLogBytes) {
-        return census(leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of()));
+        return census(leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of(), null));
     }
 
     private static Census census(List<String> leadersMembers, long thirdLogBytes, Queries.Survey dropped) {
@@ -86,6 +86,6 @@ class CensusTest {
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
         var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, false, null);
-        return new Queries.Survey(List.of(copy), List.of());
+        return new Queries.Survey(List.of(copy), List.of(), null);
     }
 }

@@ -14,6 +14,7 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Store;
+import dev.tidelock.engine.store.Weight;
 import dev.tidelock.model.Part;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,6 +84,11 @@ public final class CommittedState implements ShardState {
     @Override
     public List<StoredPart> parts() {
         return store.parts().stream().map(CommittedState::describe).toList();
+    }
+
+    @Override
+    public long heapBytes() {
+        return Weight.of(store);
     }
 
     private static StoredPart describe(PartStore stored) {

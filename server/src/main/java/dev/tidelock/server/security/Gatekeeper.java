@@ -1,6 +1,7 @@
 package dev.tidelock.server.security;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who is asking. Any thread may call it. */
@@ -19,4 +20,9 @@ public interface Gatekeeper {
      * @throws dev.tidelock.server.api.ApiException if it is missing or not good
      */
     Pass admit(@Nullable String authorization);
+
+    /** Why nobody is admitted now, in words that follow "this server". */
+    default Optional<String> fault() {
+        return Optional.empty();
+    }
 }

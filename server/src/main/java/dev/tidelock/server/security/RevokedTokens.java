@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The token ids in a file, which is read again at most once a second, and only while tokens are in use. A file that
+ * The token ids in a file, which is read again at most once a second, and only when it is needed. A file that
  * cannot be understood may have been meant to revoke any token, so then none is accepted.
  */
 final class RevokedTokens {
@@ -44,11 +45,20 @@ final class RevokedTokens {
 
     /** Throws {@link Failure#UNAVAILABLE} while the file is faulty, so that clients wait for it to be mended. */
     boolean contains(String id) {
-        Reading reading = last.isOld() ? reread() : last;
+        Reading reading = current();
         if (reading.fault() != null) {
-            throw Failure.UNAVAILABLE.because("this server accepts no token until this is mended: " + reading.fault());
+            throw Failure.UNAVAILABLE.because("this server " + reading.fault());
         }
         return reading.ids().contains(id);
+    }
+
+    /** See {@link Gatekeeper#fault}. */
+    Optional<String> fault() {
+        return Optional.ofNullable(current().fault());
+    }
+
+    private Reading current() {
+        return last.isOld() ? reread() : last;
     }
 
     private synchronized Reading reread() {
@@ -60,10 +70,10 @@ final class RevokedTokens {
                     LOG.info("{} is mended, so tokens are accepted again", file);
                 }
             } catch (IOException e) {
-                String fault = String.valueOf(e.getMessage());
+                String fault = "accepts no token until this is mended: " + e.getMessage();
                 last = new Reading(Set.of(), fault, System.nanoTime());
                 if (!fault.equals(earlierFault)) {
-                    LOG.error("No token is accepted until this is mended: {}", fault);
+                    LOG.error("No token is accepted until this is mended: {}", e.getMessage());
                 }
             }
         }

@@ -13,6 +13,7 @@ import dev.tidelock.server.api.Failure;
 import java.io.IOException;
 import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the holders of tokens that the cluster's authority signed. */
@@ -50,6 +51,11 @@ final class TokenGatekeeper implements Gatekeeper {
             requireCurrent(token);
             return token.grants();
         };
+    }
+
+    @Override
+    public Optional<String> fault() {
+        return revoked.fault();
     }
 
     private Token verify(String text) {

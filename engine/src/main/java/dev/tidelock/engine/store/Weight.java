@@ -1,0 +1,35 @@
+package dev.tidelock.engine.store;
+
+import dev.tidelock.model.Value;
+
+/** Roughly what a store takes of the heap, without its connectors. A running part's values count even if they are on disk. */
+public final class Weight {
+    private static final int CLIENT_BYTES = 512;
+
+    private Weight() {}
+
+    public static long of(Store store) {
+        return store.parts().stream()
+                .mapToLong(part -> part.stage() == Stage.DISCARDED ? Spill.leastHeapBytes(part) : of(part))
+                .sum();
+    }
+
+    private static long of(PartStore part) {
+        long[] bytes = {
+            part.ends().stream()
+                    .map(EndStore::items)
+                    .distinct()
+                    .mapToLong(Items::heapBytes)
+                    .sum()
+        };
+        for (EndStore end : part.ends()) {
+            Value content = end.content();
+            bytes[0] += content == null ? 0 : content.heapBytes();
+            for (Ledger ledger : end.ledgers()) {
+                bytes[0] += CLIENT_BYTES + ledger.heapBytes();
+                ledger.forEachSavedPut(value -> bytes[0] += value.heapBytes());
+            }
+        }
+        return bytes[0] - part.sharing().savedBytes();
+    }
+}
