@@ -8,7 +8,7 @@
 
 **Fix.** A leader whose view the catalog has not confirmed first takes those of the shard's other copies, and of most of the catalog's servers.
 
-**Cost.** A round trip at the first election after a restart of the cluster. It is 0.3 s if a server is silent, and 3 s if most of the catalog's are.
+**Cost.** A round trip at the first election after a restart of the cluster. It is 0.3 s if a server is silent, and 3 s if most of the catalog's are. At first it also [held up failovers](restarted-copy-waits-for-catalog.md).
 
 **All three servers.** Another independent model tester put back all three of the shard's servers, and started them before the catalog's (`faults/restored_servers_run_part_that_left.py`). Their files are then those of
 a restart while the catalog is down, through which a shard must run. Always waiting for the catalog would have broken that promise.

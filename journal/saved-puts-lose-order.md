@@ -7,7 +7,7 @@
 **Cause.** The log had no order of arrival. A new leader queued the clients as they had first used the port.
 
 **Fix.** The log has the time of day since which a client's first saved request has had its place, and the next leader gives it that place. A leader's time never
-lags one that it has read, so saved requests keep their order among themselves whatever the clocks say. A wrong clock affects only how they compare with another shard's.
+lags one that it has read, so saved requests keep their order among themselves whatever the clocks say. A wrong clock still [affected](fast-clock-reorders-writers.md) how they compare with another shard's.
 
 **Rejected on paper.** The order of the records in the log. Snapshots and redeploys lose it, and it does not compare with a repeat's stated age, or with another shard's requests.
 

@@ -7,9 +7,11 @@ import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.NearestWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Bearings;
+import dev.tidelock.cluster.control.ClockExchange;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Distances;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.control.RecentService;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.rpc.Calls;
@@ -32,6 +34,7 @@ import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,7 @@ final class RunningMember implements Member {
     private final WarmUps warmUps;
     private final Steward steward;
     private final Follower follower;
+    private final RecentService service;
     private final Bearings bearings;
     private final Directory directory;
     private final AdminDesk admin;
@@ -93,14 +97,18 @@ final class RunningMember implements Member {
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders);
         Tally tally = new Tally();
-        copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::catchUp);
+        ClockExchange clock = new ClockExchange(self.id(), calls, folder);
+        copies = new Copies(
+                transport, replication, folder, view, leaders, tally, controller, this::catchUp, clock::timeNanos);
         pieces.register(Commons.OF_PROCESS.watchShards(copies::heapBytes)::run);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
-        bearings = new Bearings(self.id(), calls, view, follower);
+        Duration catalogPatience = config.timing().catalogPatience();
+        service = new RecentService(calls, catalogPatience.multipliedBy(2));
+        bearings = new Bearings(self.id(), calls, view, follower, service, catalogPatience);
         Distances distances = new Distances(self, calls);
         directory = new CatalogDirectory(view, leaders, copies, follower, distances);
         admin = new AdminDesk(self.id(), view, follower, calls, leaders, leaderCalls);
@@ -117,14 +125,16 @@ final class RunningMember implements Member {
         new Queries(copies, this::fault).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Regrouping(self.id(), copies, view).serve(calls);
+        service.start(view, leaders, copies, follower);
+        clock.start(view, leaders, copies);
         steward.start();
         pieces.register(steward::close);
         follower.start(steward::found, steward::join);
         distances.start(calls, view);
     }
 
-    private void catchUp(List<String> servers, BooleanSupplier wanted, Runnable then) {
-        bearings.take(servers, wanted, then);
+    private void catchUp(int shard, BooleanSupplier wanted, Runnable then) {
+        bearings.take(shard, wanted, then);
     }
 
     @Override
@@ -204,6 +214,10 @@ final class RunningMember implements Member {
     @Override
     public CompletableFuture<String> stopped() {
         return follower.turnedAway().copy();
+    }
+
+    boolean sawServed(int shard) {
+        return service.isKnownHere(shard);
     }
 
     /** Stops without a word to the other servers, as a crash does. */

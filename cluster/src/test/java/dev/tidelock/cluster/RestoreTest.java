@@ -17,6 +17,7 @@ import dev.tidelock.model.PlacementRule;
 import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -309,6 +310,67 @@ class RestoreTest {
 
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
+    }
+
+    @Test
+    void aShardThatIsBeingServedChangesItsLeaderWithoutWaitingForTheCatalog() {
+        List<String> own = List.of("d1", "d2", "d3");
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1", "d2", "d3")) {
+            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
+            put(cluster, "queue", 1);
+            int shard = cluster.shardOf("queue", "in").id();
+            for (String server : own) {
+                TestCluster.await(() -> cluster.member(server).directory().connectors(), names -> names.size() == 1);
+                awaitSeal(cluster, server);
+            }
+            cluster.crash(SERVERS);
+            cluster.neverGiveUpOnTheCatalog();
+
+            String first = awaitWholeShard(cluster);
+            for (String server :
+                    own.stream().filter(copy -> !copy.equals(first)).toList()) {
+                cluster.stop(server);
+                cluster.start(server);
+                TestCluster.await(() -> cluster.member(server).sawServed(shard), seen -> seen);
+                awaitWholeShard(cluster);
+            }
+            put(cluster, "queue", 2);
+            cluster.crash(awaitWholeShard(cluster));
+
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void aServerWhoseTimeIsWrongTakesTheOthersAndSavesIt() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            Path offset = cluster.folder("a1").resolve("clock.offset");
+            long hour = Duration.ofHours(1).toNanos();
+            cluster.stop("a1");
+            // The others must have kept their time for longer than any answer can take.
+            Waiting.sleep(A_START);
+            Files.writeString(offset, Long.toString(hour));
+
+            cluster.start("a1");
+
+            TestCluster.await(() -> savedNumber(offset), nanos -> Math.abs(nanos) < hour / 2);
+        }
+    }
+
+    private static long savedNumber(Path file) {
+        try {
+            return Long.parseLong(Files.readString(file));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns its leader. */
+    private static String awaitWholeShard(TestCluster cluster) {
+        return Objects.requireNonNull(TestCluster.await(
+                        () -> cluster.shardOf("queue", "in"),
+                        shard -> shard.leader() != null && shard.waitingFor() == null)
+                .leader());
     }
 
     @Test

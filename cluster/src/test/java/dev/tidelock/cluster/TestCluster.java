@@ -47,10 +47,10 @@ final class TestCluster implements AutoCloseable {
     final Map<String, Disk> disks = new ConcurrentHashMap<>();
 
     private final Path directory;
-    private final MemberConfig.Timing timing;
     private final Map<String, Integer> ports = new LinkedHashMap<>();
     private final Map<String, RunningMember> running = new ConcurrentSkipListMap<>();
     private final Map<String, ServerLoop> loops = new ConcurrentHashMap<>();
+    private MemberConfig.Timing timing;
     private int expected;
     private List<String> founders;
 
@@ -58,7 +58,11 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path directory, Duration replaceAfter, String... servers) {
         this.directory = directory;
         // Small snapshots, so that a new copy is made from one.
-        timing = new MemberConfig.Timing(replaceAfter, Duration.ofMillis(500), new ReplicationOptions(16 << 10));
+        timing = new MemberConfig.Timing(
+                replaceAfter,
+                Duration.ofMillis(500),
+                MemberConfig.Timing.DEFAULT.catalogPatience(),
+                new ReplicationOptions(16 << 10));
         expected = servers.length;
         founders = List.of(servers).stream().limit(3).map(this::peer).toList();
     }
@@ -105,6 +109,11 @@ final class TestCluster implements AutoCloseable {
         founders = List.of(seeds).stream().map(this::peer).toList();
     }
 
+    /** From every later start on, a shard that waits for the catalog's servers does so for good. */
+    void neverGiveUpOnTheCatalog() {
+        timing = new MemberConfig.Timing(timing.replaceAfter(), timing.returnAfter(), NEVER, timing.replication());
+    }
+
     /** The server's next start is on another port. */
     void changeAddress(String id) {
         ports.put(id, freePort());
@@ -136,7 +145,7 @@ final class TestCluster implements AutoCloseable {
         return directory.resolve(id);
     }
 
-    Member member(String id) {
+    RunningMember member(String id) {
         return Objects.requireNonNull(running.get(id));
     }
 

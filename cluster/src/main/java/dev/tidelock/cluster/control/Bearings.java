@@ -19,23 +19,33 @@ import java.util.stream.Stream;
  * Brings the view up to date before a shard whose leader has just started serves. The view may be from the same backup as the
  * copy, and so not show that a part has left. Most of the catalog's servers would know. A shard must restart without them too,
  * and then goes by a copy whose folder was not {@linkplain DataFolder#isPutBack put back}.
+ *
+ * <p>A disk that was rolled back whole does not look put back, so the catalog's servers get some time to start. A shard that
+ * {@linkplain RecentService was served} moments ago has given them that, and only asks them once.
  */
 public final class Bearings {
-    /** A disk that was rolled back whole does not look put back, so the catalog's servers get this long to start. */
-    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(3);
-
     private static final Method<Boolean, Boolean> IS_PUT_BACK = new Method<>("put-back", Boolean.class, Boolean.class);
 
     private final String self;
     private final Calls calls;
     private final CatalogView view;
     private final Follower follower;
+    private final RecentService service;
+    private final Duration catalogPatience;
 
-    public Bearings(String self, Calls calls, CatalogView view, Follower follower) {
+    public Bearings(
+            String self,
+            Calls calls,
+            CatalogView view,
+            Follower follower,
+            RecentService service,
+            Duration catalogPatience) {
         this.self = self;
         this.calls = calls;
         this.view = view;
         this.follower = follower;
+        this.service = service;
+        this.catalogPatience = catalogPatience;
     }
 
     public static void serve(Calls calls, DataFolder folder) {
@@ -43,8 +53,9 @@ public final class Bearings {
     }
 
     /** See {@link dev.tidelock.cluster.shard.Copy.CatchUp}. */
-    public void take(List<String> copies, BooleanSupplier wanted, Runnable then) {
-        Deadline patience = Deadline.after(CATALOG_PATIENCE);
+    public void take(int shard, BooleanSupplier wanted, Runnable then) {
+        List<String> copies = view.get().copies(shard);
+        Deadline patience = Deadline.after(catalogPatience);
         var _ = calls.background(() -> {
             Set<String> heard = new HashSet<>(Set.of(self));
             for (Duration timeout = Follower.REFRESH_TIMEOUT;
@@ -60,8 +71,11 @@ public final class Bearings {
                 // A later view may have come, in which the catalog has other servers.
                 catalog = view.get().copies(Shard.CATALOG);
                 List<String> answered = copies.stream().filter(heard::contains).toList();
-                if (2 * catalog.stream().filter(heard::contains).count() > catalog.size()
-                        || (patience.passed() && (heard.size() > 1 || copies.size() == 1) && followIntact(answered))) {
+                if (2 * catalog.stream().filter(heard::contains).count() > catalog.size()) {
+                    break;
+                }
+                boolean waitedEnough = patience.passed() && (heard.size() > 1 || copies.size() == 1);
+                if ((waitedEnough || service.isKnown(shard, answered)) && followIntact(answered)) {
                     break;
                 }
                 Waiting.sleep(Follower.MIN_RETRY);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,8 @@ public final class Copies {
             Leaders leaders,
             Tally tally,
             Copy.CatalogDuty duty,
-            Copy.CatchUp catchUp) {
+            Copy.CatchUp catchUp,
+            LongSupplier timeOfDayNanos) {
         this.self = transport.serverId();
         this.replication = replication;
         fitness = new Fitness(folder);
@@ -70,7 +72,8 @@ public final class Copies {
                 new Frames(transport, leaders, running::get, tally),
                 tally,
                 duty,
-                catchUp);
+                catchUp,
+                timeOfDayNanos);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 

@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,9 +41,9 @@ public final class Copy implements LocalCopy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    /** Takes later views from some servers and the catalog's, until enough have answered or it is no longer wanted. It does not block. */
+    /** Takes later views from a shard's copies and the catalog's, until enough have answered or it is no longer wanted. It does not block. */
     public interface CatchUp {
-        void from(List<String> servers, BooleanSupplier wanted, Runnable then);
+        void from(int shard, BooleanSupplier wanted, Runnable then);
     }
 
     record Context(
@@ -53,7 +54,8 @@ public final class Copy implements LocalCopy {
             Frames frames,
             Tally tally,
             CatalogDuty duty,
-            CatchUp catchUp) {}
+            CatchUp catchUp,
+            LongSupplier timeOfDayNanos) {}
 
     private final int shard;
     private final Context context;
@@ -301,8 +303,7 @@ public final class Copy implements LocalCopy {
                 serve(next);
             } else {
                 takingBearings = true;
-                context.catchUp()
-                        .from(context.view().get().copies(shard), () -> next.equals(waiting), () -> serve(next));
+                context.catchUp().from(shard, () -> next.equals(waiting), () -> serve(next));
             }
         }
 
@@ -353,6 +354,11 @@ public final class Copy implements LocalCopy {
         @Override
         public Group group() {
             return Copy.this.group();
+        }
+
+        @Override
+        public long timeOfDayNanos() {
+            return context.timeOfDayNanos().getAsLong();
         }
 
         @Override

@@ -37,6 +37,11 @@ public final class EngineHost implements Leadership {
         /** Sends on a message that the engine has {@linkplain Engine#pass passed}. */
         void pass(long term, int toShard, byte[] message);
 
+        /** See {@link Host#timeOfDayNanos}. */
+        default long timeOfDayNanos() {
+            return 0;
+        }
+
         /** See {@link Host#suspects}. */
         boolean suspects(int shard);
 
@@ -334,7 +339,7 @@ public final class EngineHost implements Leadership {
 
         @Override
         public long timeOfDayNanos() {
-            return System.currentTimeMillis() * 1_000_000;
+            return surroundings.timeOfDayNanos();
         }
 
         @Override
