@@ -135,15 +135,19 @@ final class Completions {
         return null;
     }
 
-    /** The waits that the library knows of. A session's latest handler holds up all that the session has yet to complete. */
+    /**
+     * The waits that the library knows of. A handler holds up the stages of its answer, and a session's latest holds up all
+     * that the session has yet to complete.
+     */
     private static Collection<?> heldUpBy(Object node) {
         if (node instanceof Stage<?> stage) {
             return stage.dependants();
         }
         Answer told = node instanceof Thread thread ? IN_HANDLERS.get(thread) : null;
-        return told != null && node.equals(told.session().handlers.peekLast())
-                ? told.session().unfinished()
-                : List.of();
+        if (told == null) {
+            return List.of();
+        }
+        return node.equals(told.session().handlers.peekLast()) ? told.session().unfinished() : told.dependants();
     }
 
     private List<Object> unfinished() {
@@ -157,6 +161,15 @@ final class Completions {
 
     private static boolean waitsForFuture(Thread thread) {
         return LockSupport.getBlocker(thread) instanceof CompletableFuture.AsynchronousCompletionTask;
+    }
+
+    private static boolean aHandlerWaitsForForeignFuture() {
+        for (Map.Entry<Thread, Answer> handler : IN_HANDLERS.entrySet()) {
+            if (waitsForFuture(handler.getKey()) && !handler.getValue().joinsStage) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** An answer, or a stage that depends on one. */
@@ -207,6 +220,7 @@ final class Completions {
             Answer told = isDone() ? null : IN_HANDLERS.get(Thread.currentThread());
             if (told != null) {
                 Thread thread = Thread.currentThread();
+                told.joinsStage = true;
                 change(all -> all.add(thread));
                 if (told.session().equals(answer().session())) {
                     answer().hurry(() -> dependants().contains(thread));
@@ -215,7 +229,9 @@ final class Completions {
         }
 
         private void endWait() {
-            if (IN_HANDLERS.containsKey(Thread.currentThread())) {
+            Answer told = IN_HANDLERS.get(Thread.currentThread());
+            if (told != null) {
+                told.joinsStage = false;
                 change(all -> all.remove(Thread.currentThread()));
             }
         }
@@ -251,6 +267,9 @@ final class Completions {
         private final Fate fate;
         private boolean decided;
         private volatile boolean handled;
+
+        /** Whether its handler waits for one of the library's own futures. */
+        private volatile boolean joinsStage;
 
         Answer(CompletableFuture<Outcome> source, Fate fate) {
             this.source = source;
@@ -331,6 +350,11 @@ final class Completions {
                     return;
                 }
                 Outcome heard = fate.hear(outcome);
+                if (getNumberOfDependents() > 0 && aHandlerWaitsForForeignFuture()) {
+                    // That one may wait for a stage after a combination, which this thread is about to run.
+                    List<Object> foreign = Waiters.after(this);
+                    change(all -> all.addAll(foreign));
+                }
                 if (error == null) {
                     super.complete(heard);
                 } else {

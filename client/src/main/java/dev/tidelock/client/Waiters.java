@@ -6,6 +6,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Waiters {
     /** Leads from each kind of object to the next: a future's dependants, their results, and at last a waiting thread. */
     private static final List<UnaryOperator<@Nullable Object>> LINKS = links();
+
+    /** Enough for any {@code allOf}, which is a tree. A chain of futures would otherwise be walked once for each link. */
+    private static final int NEAREST_NODES = 128;
 
     private final Thread wanted;
     private final Function<Object, Collection<?>> heldUpBy;
@@ -48,15 +52,30 @@ final class Waiters {
             }
             if (seen.add(node) && !(node instanceof CompletableFuture<?> later && later.isDone())) {
                 ahead.addAll(heldUpBy.apply(node));
-                for (UnaryOperator<@Nullable Object> link : LINKS) {
-                    Object next = link.apply(node);
-                    if (next != null) {
-                        ahead.add(next);
-                    }
-                }
+                follow(node, ahead);
             }
         }
         return false;
+    }
+
+    /** The nearest futures that depend on this one. To be asked before it completes, since that undoes the links. */
+    static List<Object> after(CompletableFuture<?> future) {
+        List<Object> nodes = new ArrayList<>();
+        follow(future, nodes);
+        for (int index = 0; index < Math.min(nodes.size(), NEAREST_NODES); index++) {
+            follow(nodes.get(index), nodes);
+        }
+        nodes.removeIf(node -> !(node instanceof CompletableFuture));
+        return nodes;
+    }
+
+    private static void follow(Object node, Collection<Object> ahead) {
+        for (UnaryOperator<@Nullable Object> link : LINKS) {
+            Object next = link.apply(node);
+            if (next != null) {
+                ahead.add(next);
+            }
+        }
     }
 
     private static List<UnaryOperator<@Nullable Object>> links() {

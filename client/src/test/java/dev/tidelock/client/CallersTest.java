@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -213,6 +214,50 @@ class CallersTest extends ClientFixture {
         assertAllComplete(putAll(writer, items(1, 2)));
 
         assertThat(outer).succeedsWithin(30, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void orForAStageThatFollowsACombination() {
+        PortReader other = connection.reader("queue/out", "other");
+        CompletableFuture<Thread> waiter = new CompletableFuture<>();
+        CompletableFuture<Void> outer = reader.takeAsync().thenRun(() -> {
+            CompletableFuture<Outcome> later = reader.takeAsync();
+            CompletableFuture<Void> inner = CompletableFuture.allOf(other.takeAsync(), other.takeAsync())
+                    .thenRun(later::join);
+            waiter.complete(Thread.currentThread());
+            inner.join();
+        });
+        assertAllComplete(putAll(writer, items(1, 2)));
+        assertThat(waiter).succeedsWithin(30, TimeUnit.SECONDS);
+        while (!(LockSupport.getBlocker(waiter.join()) instanceof CompletableFuture.AsynchronousCompletionTask)) {
+            Thread.yield();
+        }
+
+        assertAllComplete(putAll(writer, items(2, 5)));
+
+        assertThat(outer).succeedsWithin(30, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void aHandlerOutOfTurnMayWaitForTheOneThatWaitsForItsBatch() {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        CompletableFuture<Outcome> first = reader.takeAsync();
+        CompletableFuture<Outcome> second = reader.takeAsync();
+        CompletableFuture<Outcome> third = reader.takeAsync();
+        CompletableFuture<Void> fourth = reader.takeAsync().thenRun(() -> handled.add(4L));
+        CompletableFuture<Void> earlier = first.thenRun(() -> {
+            CompletableFuture.allOf(second, third).join();
+            handled.add(1L);
+        });
+        CompletableFuture<Void> later = second.thenRun(() -> {
+            earlier.join();
+            handled.add(2L);
+        });
+
+        assertAllComplete(putAll(writer, items(1, 5)));
+
+        assertThat(CompletableFuture.allOf(later, fourth)).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(handled).containsExactly(1L, 2L, 4L);
     }
 
     @Test
