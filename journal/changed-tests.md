@@ -64,6 +64,17 @@ The verdicts come from reading, unless a run is named. Changes of signatures and
 
 Two gaps of that time were not closed by this check. The audit cannot judge a loss before a request counts as saved, and `spec/gate.pml` lacks three changes of the gate.
 
+## Changed with the watermarks
+
+An independent model tester of stale requests, who had not written e153809f, checked these by reading.
+
+| Test | Verdict |
+|---|---|
+| `GenerationsTest.aLateRequestIsKeptOutEvenWhenItsTombstoneHasGone` and `andWhenOnlyTombstonesOfResumesAreLeft` | As strict. The stale assertions are unchanged. A fresh request may be asked for once more, only in a generation no newer than itself, and must then open. |
+| `GenerationsTest.aShardThatIsShortOfMemory…` | As strict. Both stale assertions and the bound on the size are unchanged. |
+| `GenerationsTest.aNewNameGetsPastLostTombstonesIfItFollowsALaterErasure` | As strict. It shows the watermark as a server now does, and the last `SUPERSEDED` stays. |
+| The planted bug `admit-replaced-session` | As strict. It disables the same check, and the patch applies. The tester did not run the simulator. |
+
 ## What the restored audit showed
 
 Each ran once, with seed 1, on three cores of a crowded machine. `audit/full` was not run as a whole.

@@ -14,8 +14,9 @@ import java.util.OptionalLong;
  *     turns' clock. If its generation is not the name's, it is {@linkplain Caller#askAgain asked for again}, unless it is
  *     older than the name's.
  * @param follows for a single request to resume, a generation that it is known to be newer than
+ * @param repeatsPuts whether it is a stream of a session that would send its open puts again on the next
  */
-public record Opening(boolean resume, long generation, OptionalLong arrivedNanos, long follows) {
+public record Opening(boolean resume, long generation, OptionalLong arrivedNanos, long follows, boolean repeatsPuts) {
     public static final long ANY_GENERATION = 0;
 
     /** Of a name that has been neither resumed nor erased. */
@@ -31,5 +32,9 @@ public record Opening(boolean resume, long generation, OptionalLong arrivedNanos
 
     public Opening(boolean resume, long generation, OptionalLong arrivedNanos) {
         this(resume, generation, arrivedNanos, ANY_GENERATION);
+    }
+
+    public Opening(boolean resume, long generation, OptionalLong arrivedNanos, long follows) {
+        this(resume, generation, arrivedNanos, follows, false);
     }
 }

@@ -258,6 +258,64 @@ class GenerationsTest {
         assertThat(open(new Opening(false, second.generation)).state).isEqualTo("open");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"erased", "resumed", "started anew"})
+    void aReplacedSessionStaysOutWhenItsTombstoneHasGone(String fate) throws IOException {
+        open(new Opening(true, OLD));
+        failOver();
+        Session replacement = open(new Opening(true, NEW, OptionalLong.of(nowNanos), OLD)).session;
+        if (fate.equals("resumed")) {
+            replacement.close();
+        } else {
+            replacement.forget();
+        }
+        run();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+        if (fate.equals("started anew")) {
+            open(new Opening(false, ANY_GENERATION)).put(1);
+        }
+        restart();
+
+        assertThat(open(new Opening(false, OLD)).state).isEqualTo("FORGOTTEN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, StoredGenerations.TOMBSTONES})
+    void soDoesAWriterThatNeverResumed(int erasedBefore) {
+        eraseOthers(erasedBefore);
+        Client writer = open(writer(ANY_GENERATION));
+        writer.put(1);
+        failOver();
+        open(new Opening(false, ANY_GENERATION)).session.forget();
+        run();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+
+        assertThat(open(writer(writer.generation)).state).isEqualTo("FORGOTTEN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"resumes", "writes", "joins a resume", "joins an erasure"})
+    void anIdleSessionOutlastsAnyNumberOfTombstones(String how) throws IOException {
+        if (how.equals("joins a resume")) {
+            open(new Opening(true, NEW, OptionalLong.of(nowNanos))).session.close();
+        } else if (how.equals("joins an erasure")) {
+            open(new Opening(false, ANY_GENERATION)).session.forget();
+        }
+        run();
+        boolean writes = how.equals("writes");
+        Client idle = open(writes ? writer(ANY_GENERATION) : new Opening(how.equals("resumes"), ANY_GENERATION));
+        single(idle.generation, nowNanos).session.close();
+        idle.session.close();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+        restart();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+
+        Client back = open(writes ? writer(idle.generation) : new Opening(false, idle.generation));
+
+        assertThat(back.state).isEqualTo("open");
+        assertThat(back.generation).isEqualTo(idle.generation);
+    }
+
     @Test
     void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsLateRequestsOut() throws IOException {
         engine.admin().limitStoredBytes(8 * 48 * 20);
@@ -375,6 +433,10 @@ class GenerationsTest {
     private Client forwarded(long generation, long arrivedNanos) {
         Client first = single(generation, arrivedNanos);
         return first.bornNanos <= arrivedNanos ? single(first.generation, arrivedNanos) : first;
+    }
+
+    private static Opening writer(long generation) {
+        return new Opening(false, generation, OptionalLong.empty(), ANY_GENERATION, true);
     }
 
     private Client single(long generation, long arrivedNanos) {

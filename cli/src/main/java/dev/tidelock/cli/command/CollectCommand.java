@@ -59,8 +59,13 @@ final class CollectCommand implements Callable<Integer> {
             PortSession found = open(connection, keep ? named.keepingOutcomes() : named);
             found.close();
             if (found.nextSeqAtOpen() == 1) {
-                throw Failure.badInput("'" + client + "' has settled no operation at " + port
-                        + ", so there is nothing to collect. `tidelock inspect` lists the clients.");
+                if (erase) {
+                    // The port may know the name all the same, for a session that opened it.
+                    erase(connection, 1);
+                }
+                throw Failure.badInput(
+                        "'" + client + "' has settled no operation at " + port + ", so there is nothing to collect."
+                                + (erase ? " The name is free." : "") + " `tidelock inspect` lists the clients.");
             }
             long kept = found.nextSeqAtOpen() - found.doneAtOpen() - 1;
             long items = 0;

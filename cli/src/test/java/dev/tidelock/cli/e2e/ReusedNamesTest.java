@@ -105,6 +105,19 @@ class ReusedNamesTest {
         assertThat(drain("collected")).isEqualTo(lines(1, 2));
     }
 
+    @Test
+    void aNameThatHasSettledNothingCanBeErased() {
+        cli.ok("deploy", "examples/queue.treo", "--name", "blank");
+        try (Tidelock client = cluster.connect()) {
+            client.writer("blank/in", "dormant").close();
+        }
+        assertThat(cli.ok("inspect", "blank", "--json").out()).contains("dormant");
+
+        cli.run("collect", "blank/in", "--client", "dormant", "--erase").exits(2);
+
+        assertThat(cli.ok("inspect", "blank", "--json").out()).doesNotContain("dormant");
+    }
+
     private Object[] numberedPutTo(String newQueue) {
         cli.ok("deploy", "examples/queue.treo", "--name", newQueue);
         return new Object[] {"put", newQueue + "/in", "--client", "import", "--seq", 1};

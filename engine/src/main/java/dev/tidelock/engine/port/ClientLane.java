@@ -253,7 +253,7 @@ public final class ClientLane extends Lane {
         List.copyOf(sessions).forEach(session -> session.fail(problem, message));
     }
 
-    /** Has the lane erased at the end of the turn if its client has come and gone without settling anything. */
+    /** Has the lane erased at the end of the turn if its client has come and gone without settling anything, and has not pinned it. */
     void forgetIfBlank() {
         if (isBlank()) {
             sweep.schedule();
@@ -379,6 +379,10 @@ public final class ClientLane extends Lane {
     }
 
     private boolean isBlank() {
-        return position() == 1 && sessions.isEmpty() && waiting.count() == 0 && !isInDoubt();
+        return position() == 1
+                && sessions.isEmpty()
+                && waiting.count() == 0
+                && !isInDoubt()
+                && !port.generations.isPinned(this);
     }
 }

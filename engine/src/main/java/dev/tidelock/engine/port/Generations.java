@@ -11,6 +11,7 @@ import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.StoredGenerations;
 import dev.tidelock.engine.turn.Context;
+import dev.tidelock.model.Operation;
 
 /**
  * Keeps out of one port what was sent before its client resumed or was erased. A stream shows its generation. A single
@@ -22,6 +23,9 @@ import dev.tidelock.engine.turn.Context;
  * <p>Tombstones are pushed out in the order of their burial, which says nothing of their ages. So some are
  * <i>watermarks</i>: generations of nobody, which begin as they are buried. A watermark is newer than all that has gone,
  * and once any has, a name that the port does not know is in the oldest watermark that is left.
+ *
+ * <p>A stream has no age, so a watermark cannot judge it. Instead it <i>pins</i> its lane, which then keeps its generation
+ * until a resume or an erasure. If such a stream finds its name in a watermark, one of those has happened.
  */
 final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
@@ -52,7 +56,26 @@ final class Generations {
             dismiss(session, current, opening);
             return false;
         }
+        if (!opening.resume() && StoredGenerations.isWatermark(current) && hasLostPin(current, opening)) {
+            session.fail(Problem.FORGOTTEN, "the client has been erased, or has resumed on another connection");
+            return false;
+        }
         return true;
+    }
+
+    private boolean hasLostPin(long current, Opening opening) {
+        long shown = opening.generation();
+        return shown != ANY_GENERATION && shown != current && pins(opening, shown);
+    }
+
+    /** A reader that has not resumed pins nothing: it can double no item, and many are killed as they wait for their first. */
+    private boolean pins(Opening opening, long generation) {
+        return opening.arrivedNanos().isEmpty()
+                && (!isPristine(generation) || (opening.repeatsPuts() && port.operation() == Operation.PUT));
+    }
+
+    boolean isPinned(ClientLane lane) {
+        return stored.isPinned(lane.id);
     }
 
     private boolean admitSingle(PortSession session, long current, Opening opening) {
@@ -95,11 +118,13 @@ final class Generations {
     boolean enter(ClientLane lane, long current, Opening opening) {
         long shown = opening.generation();
         if (opening.resume() && shown != current) {
-            begin(lane, shown == ANY_GENERATION ? unique() : shown);
+            long begun = shown == ANY_GENERATION ? unique() : shown;
+            begin(lane, begun, pins(opening, begun));
             return true;
         }
-        // Where the tombstone has gone, the first session to come back says what it was.
-        set(lane, continues(shown, current) ? current : shown);
+        // A port that has been put back to before a generation learns it from the first session to come back.
+        long joined = continues(shown, current) ? current : shown;
+        set(lane, joined, isPinned(lane) || pins(opening, joined));
         return false;
     }
 
@@ -109,7 +134,7 @@ final class Generations {
 
     /** The client is about to be erased at its own wish. */
     void end(ClientLane lane) {
-        begin(lane, -unique());
+        begin(lane, -unique(), false);
     }
 
     /** The lane is about to go. */
@@ -132,19 +157,19 @@ final class Generations {
         return lane == null ? stored.ofStrangers() : FIRST_GENERATION;
     }
 
-    private void begin(ClientLane lane, long generation) {
+    private void begin(ClientLane lane, long generation, boolean pinned) {
         String client = lane.ledger.client();
         long replaced = of(client);
         if (replaced > FIRST_GENERATION) {
             bury(key(client, replaced), FIRST_GENERATION);
         }
         context.births.noteOwn(generation);
-        set(lane, generation);
+        set(lane, generation, pinned);
     }
 
-    private void set(ClientLane lane, long generation) {
-        if (generation != of(lane)) {
-            lane.part.write(new Effect.Generation(port.store.index(), lane.id, generation));
+    private void set(ClientLane lane, long generation, boolean pinned) {
+        if (generation != of(lane) || pinned != isPinned(lane)) {
+            lane.part.write(new Effect.Generation(port.store.index(), lane.id, generation, pinned));
         }
     }
 

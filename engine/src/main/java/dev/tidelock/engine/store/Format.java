@@ -48,6 +48,7 @@ public final class Format {
     static final int SINCE = 27;
     static final int STEPS = 28;
     static final int BUNDLE = 29;
+    static final int PINNED_GENERATION = 30;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

@@ -99,7 +99,8 @@ public final class RecordReader {
             case Format.MARK -> new Effect.Mark(round());
             case Format.ADD_CLIENT -> new Effect.AddClient(end(), small(), in.readString(), number());
             case Format.FORGET_CLIENT -> new Effect.ForgetClient(end(), small());
-            case Format.GENERATION -> new Effect.Generation(end(), small(), number());
+            case Format.GENERATION -> new Effect.Generation(end(), small(), number(), false);
+            case Format.PINNED_GENERATION -> new Effect.Generation(end(), small(), number(), true);
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
             case Format.RESTART -> new Effect.Restart(end(), number());
             case Format.RESERVE_STEPS -> new Effect.ReserveSteps(number());

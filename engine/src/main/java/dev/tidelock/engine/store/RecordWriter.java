@@ -146,7 +146,12 @@ public final class RecordWriter {
                 numbers(add.done());
             }
             case Effect.ForgetClient forget -> numbers(Format.FORGET_CLIENT, forget.end(), forget.lane());
-            case Effect.Generation next -> numbers(Format.GENERATION, next.end(), next.lane(), next.generation());
+            case Effect.Generation next ->
+                numbers(
+                        next.pinned() ? Format.PINNED_GENERATION : Format.GENERATION,
+                        next.end(),
+                        next.lane(),
+                        next.generation());
             case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
             case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());
             case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());

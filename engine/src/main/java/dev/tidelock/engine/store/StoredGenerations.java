@@ -30,6 +30,11 @@ public final class StoredGenerations {
         return known == null ? Opening.FIRST_GENERATION : known.generation();
     }
 
+    public boolean isPinned(int lane) {
+        Effect.Generation known = byLane.get(lane);
+        return known != null && known.pinned();
+    }
+
     public boolean isOfLedger(long generation) {
         return ofLedgers.contains(generation);
     }

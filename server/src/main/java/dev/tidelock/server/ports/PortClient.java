@@ -23,6 +23,7 @@ public record PortClient(
         boolean resume,
         long generation,
         long follows,
+        boolean reconnects,
         Grants grants,
         boolean mayPut,
         boolean mayTake) {
@@ -61,6 +62,7 @@ public record PortClient(
                 open.getResume(),
                 open.getGeneration(),
                 open.getFollows(),
+                open.getReconnects(),
                 grants,
                 mayPut,
                 mayTake);

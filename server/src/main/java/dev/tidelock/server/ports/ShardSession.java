@@ -77,7 +77,8 @@ public final class ShardSession {
                 client.resume(),
                 client.generation(),
                 arrivedNanos.stream().map(nanos -> nanos + offsetNanos).findAny(),
-                client.follows());
+                client.follows(),
+                client.reconnects() && client.operation() != Operation.TAKE);
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(
