@@ -1,6 +1,7 @@
 """A cluster with two histories: it is put back to Monday and goes on, and later s3 gets a backup from Tuesday."""
 
 import os
+from collections.abc import Sequence
 from pathlib import Path
 
 from backups import SEEDS, BackedUp
@@ -22,11 +23,12 @@ def wrong_clock(error: str) -> dict[str, str]:
 
 
 class Histories(BackedUp):
-    def begin(self, clock_error: str = "") -> float:
-        """Starts all servers, with clocks that are wrong by that much, such as `+1d`. Returns when they were up."""
+    def begin(self, clock_error: str = "", wrong: Sequence[int] = SEEDS) -> float:
+        """Starts all servers, those `wrong` with that clock error, such as `+1d`. Returns when they were up."""
         clock = wrong_clock(clock_error) if clock_error else {}
+        self.launch_all([server for server in SEEDS if server not in wrong])
         os.environ.update(clock)
-        self.launch_all(SEEDS)
+        self.launch_all(list(wrong))
         for name in clock:
             del os.environ[name]
         require(self.becomes_healthy(3), self.waits())

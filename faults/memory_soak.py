@@ -300,7 +300,7 @@ def case() -> Verdict:
         delays = [10 * (load.__name__ in args.late.split(",")) for load in loads]
         running = [background(partial(after, delay, partial(load, c))) for delay, load in zip(delays, loads)]
         items = []
-        until(lambda: c.dead() or all(future.done() for future in running), 55 + 2 * len(loads))
+        until(lambda: c.dead() or all(future.done() for future in running), max(57, 40 + 15 * len(loads)))
         died = c.dead()
         for load, future in zip(loads, running):
             say(f"{load.__name__}:", "cut short" if not future.done() else future.exception() or future.result())

@@ -13,7 +13,7 @@ import time
 from backups import CATALOG, SEEDS, VIEW, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
-OPTIONS = options(way=("drain", "grow"), control=False)
+OPTIONS = options(way=("grow", "drain"), control=False)
 ITEMS = list(range(1, 11))
 ALL = range(6)
 
@@ -46,6 +46,8 @@ def case() -> Verdict:
         cluster.back_up("earlier")
         if OPTIONS.way == "grow":
             for server in 5, 4, 3:
+                # The list is by number, so those that start later need a place in it.
+                cluster.servers += cluster.servers[:1] * (len(ALL) - len(cluster.servers))
                 launch(range(server, server + 1))
                 require(until(lambda: len(cluster.status()["servers"]) == 9 - server, 30), "it did not join")
             require(cluster.becomes_healthy(6), cluster.waits())

@@ -88,3 +88,59 @@ Each ran once, with seed 1, on three cores of a crowded machine. `audit/full` wa
 | `absences`, with `terminate-in-cut` | Exit 0, with a wait of 1.61 s. |
 | `feeds`, with `empty-disk-in-cut` and `kill-in-cut` | Exit 4: 2.23 s after the empty disk's return, where 0.2.0's audit had 4.6 to 6.9 s. The kill cost 1.65 s. Two requests lay unread for 1.2 s. |
 | `wide`, with `kill` and `redeploy` | Exit 4. No promise of safety was broken. One put waited 6.31 s as the restarted server took its shard back, and others 3.3 and 2.8 s. Six requests lay unread for over 1 s. Six servers had overloaded the cores, and no other cause was found. |
+
+## From 443b7dd to 31185427
+
+Another independent model reviewer checked these, commit by commit. Again the verdicts come from reading, unless a run is named.
+
+### Less strict, and now restored
+
+| Test | Was the old one wrong? | What was lost | Now |
+|---|---|---|---|
+| `OperatorTest`, `inspect` | No. | An answer with a wrong fill was skipped. | The fill must be 1 unless a shard is named as unreachable. It passed 11 runs. |
+| `DataFolderTest` | It was weak from the start. | It passed if `isPutBack()` was always false. | It must be true wherever files have birth times, and is. |
+| `DoubtTest` (87e1da78) | No. | The cut after a shard's single step, with its bound on the gap. | It is back beside the new form. Its four cases that were expected to fail pass too. |
+| `PledgesTest.aLocalStepDoesNotWait…` | Its 10 ms conflict with [the order of writers](new-leader-passes-older-writers.md). That fix costs 300 ms. | No request came right after the failover. | Both forms run, and must be done 310 ms after it. |
+| `DurableWaitingTest.aPortThatSavesForItsSuccessor…` | Yes: it wanted a put to outlive the session that the freeze had ended. | Nothing showed that the item can still flow. | The writer repeats its put, and that alone fires. |
+| `memory_soak` (defacd22) | No. | Its 16 loads had 87 s in place of 280, and three were cut short in a run. | They have 280 s again. In one run all ended, though two could not reach the overloaded servers, and no server died. |
+| `fast_clock_revives_abandoned_backup` | No, but it passed without the fix. | The tester's case with one clock ahead. | It is `--when tuesday --one`, and passed its run. |
+| `restored_catalog_deletes_copies` (88d45fd6) | `--way grow` ended in an `IndexError`. | The default became `drain`, so both rows of `cases.txt` ran that. | `grow` is mended, and is the default again. See below. |
+
+`grow` gave all 10 items in three runs of four. In the first, on three cores shared with `memory_soak` and a build, the queue's shard had no leader in time, and gave none. That run's logs were not kept.
+In the other three, `status` was still unhealthy 18 s after the later catalog was put back, which the script does not judge. One run's logs show why. The earlier catalog had moved another shard, and two of its
+servers then took the later backup for the older one and ran no copy. `status` asked for `recover`. That was not tried, and the shard held no items.
+
+### As strict
+
+| Test | Was the old one wrong? | The new one |
+|---|---|---|
+| `large_step_waits_unexplained` | No, but its step now fits. | `--fan 50` has the old check, and a row in `cases.txt`. It passed its run. |
+| `undeployed_takes_stop_neighbour`, `saved_puts_crash_smaller_heap` | The second counted deaths too early. | Stricter: kept takes must be repeatable, and late deaths count. |
+| The scripts that share `histories.py`, and other shared set-ups | No. | The same steps, waits and verdicts. |
+| `last_call_passes_older_writer` | Yes: a put that expired with the run counted as passed. | The same verdict, and the older put waits longer. |
+| `OneInstantTest.takesThatKeepExpiring…` | Yes: it took a refusal after the step for one before it. | The same claim, also with two readers. |
+| `StarvationTest`, `ChurnTest`, `InheritanceTest` | They were expected to fail. | Stricter: the cases are asserted, with the same limits. Seed 4099 is a new expected failure. |
+| `Rivalry` | Yes, at four shapes a pause can disable the step. | Only those have no pauses. The draws and limits are unchanged by default. |
+| `MemoryTest`'s fans | Equal results are now one value, and so fit. | They differ, under the same assertions. A new test has equal ones. |
+| The `Auditor` | It allowed too much. | 41958d02 and 26d54f92 each loosened a condition. Since 14de8074 both conditions apply, and it is stricter than at 443b7dd. |
+| `OrderTest` | Yes, its reader was always the root. | It has the root and the other places. |
+| `ChangesTest` | Yes: "overtaken" denied an effect that may have happened. | The same cases must say "uncertain". |
+| `GenerationsTest` | The leader may now ask again first. | It follows that question as a server does, and a new test pins it. |
+| `DeployTest`, a forced undeploy's count | Yes, its second put was a repeat. | The same assertions. |
+| `EvaluationLimitsTest` | It pinned a design that was replaced. | It pins the new one as exactly. |
+| `RandomRewiringTest` | No. | Its seeds now take all four kinds of ring in turn. |
+| `CommonsTest`, an expected failure | No. | Its deploy has 83 MiB for 120, and still shows the bug. |
+| `CrashTest`, `StalledStreamsTest`, `CallersTest` | No. | Each lost a check for a time, and has it again. Held-back writers may now be read in place of being ended. |
+| The sample of format 4 | No, the format is unreleased. | It has two more effects. The samples of released formats are untouched. |
+| `TokensTest`, `AdminTest`, `InboxTest`, `EngineHostTest`, `SocketsTest`, six planted bugs | No. | They follow signatures and moved code. The planted bugs were not run. |
+
+### Tests that are expected to fail
+
+Those on real threads in `AbandonedHistoryTest`, `ClosedPortsTest` and `DeployTest` would have failed if a race hid their bug. They now skip themselves when it shows, and pass otherwise.
+Their set-up can fail like any test's. The rest compute their result, or run on simulated time for a fixed length, so only a change of the code can turn them.
+Those of `StarvationTest`, `NearStepsTest` and `OrderTest` gave the same figures in two JVMs. In `IntakeTest` a pulse of one day decides the result.
+
+### A sentence in docs/clients.md
+
+[The condition on a client's death](death-during-failover.md) narrows that sentence, but not what 0.2.0's documents promised together. The sentence named no time, and linked to docs/promises.md.
+That page withdrew a request on the close of a connection "to a live server", and a dead client's requests "at the latest by their timeout or lease". Both still stand.

@@ -15,7 +15,6 @@ import dev.tidelock.model.PlacementRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,8 +147,9 @@ class OperatorTest {
             while (!work.isDone()) {
                 Inspect.Reply seen = cluster.admin().inspect(new Inspect("queue", 0, false));
                 Inspect.BufferContent buffer = seen.buffers().getFirst();
-                if (seen.unreachable().isEmpty() && Objects.equals(buffer.fill(), 1L)) {
-                    assertThat(buffer.items()).hasSize(1);
+                if (seen.unreachable().isEmpty()) {
+                    assertThat(buffer.fill()).as("%s", seen).isOne();
+                    assertThat(buffer.items()).as("%s", seen).hasSize(1);
                 }
             }
             CompletableFuture.allOf(work, asking).join();

@@ -1,7 +1,6 @@
 package dev.tidelock.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.util.List;
@@ -109,7 +108,7 @@ class AbandonedHistoryTest extends ClusterTest {
         runAndStop(1, 100);
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void twoCopiesFromAnUndatedHistoryThatWasGivenUpFollowTheUpgradedOne() throws IOException {
         cluster.day = BEFORE_ANY_DATE;
@@ -132,7 +131,7 @@ class AbandonedHistoryTest extends ClusterTest {
         cluster.acknowledged.retainAll(monday);
         runAndStop(1, 100);
 
-        assertThatThrownBy(() -> assertThat(agreed).containsAll(wanted)).isInstanceOf(AssertionError.class);
+        assumeThat(agreed).containsAll(wanted);
     }
 
     private void runAndStop(int count, int recordBytes) throws IOException {

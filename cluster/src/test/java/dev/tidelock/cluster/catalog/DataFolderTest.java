@@ -23,11 +23,12 @@ class DataFolderTest {
         Files.write(file, Codec.pack(Map.of("server", "s0", "catalog", old)).toByteArray());
 
         Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+        // A file system that keeps no birth times cannot show that the file was put back.
+        boolean putBack = !Files.getAttribute(file, "creationTime").equals(Files.getLastModifiedTime(file));
 
-        boolean putBack;
         try (var folder = new DataFolder(directory, "s0")) {
             assertThat(folder.load().members()).isEqualTo(now.members());
-            putBack = folder.isPutBack();
+            assertThat(folder.isPutBack()).isEqualTo(putBack);
         }
         try (var folder = new DataFolder(directory, "s0")) {
             folder.load();

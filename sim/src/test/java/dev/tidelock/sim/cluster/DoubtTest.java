@@ -95,6 +95,33 @@ class DoubtTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 200, 1000, 2000})
+    void aStreamGoesOnIfAShardIsCutAfterOneStepOfItsOwn(int laterMillis) {
+        Lockstep cluster = new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
+        Service writer = cluster.open("pb");
+        Service reader = cluster.open("tc");
+        Service rival = cluster.open("ta");
+        Runnable traffic = () -> {
+            reader.keepOpen(500);
+            if (cluster.millis() % 2 == 0) {
+                writer.put(item(0));
+            }
+        };
+        cluster.spread(20);
+        cluster.run(500, traffic);
+        rival.take();
+        for (int waited = 0; rival.taken.isEmpty(); waited++) {
+            assertThat(waited).isLessThan(2000);
+            cluster.run(1, traffic);
+        }
+        cluster.run(laterMillis, traffic);
+        cluster.host(0).paused = true;
+        long cutMillis = cluster.millis();
+        cluster.run(3000, traffic);
+        assertThat(reader.longestGapMillis(cutMillis)).isLessThan(1500);
+    }
+
     /** Shard 0's reader takes items for a while, and the shard falls silent so much later. */
     private static boolean goesOnIfCut(int sharedMillis, int laterMillis) {
         Lockstep cluster = new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");

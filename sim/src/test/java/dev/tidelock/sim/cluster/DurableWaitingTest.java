@@ -10,6 +10,7 @@ import dev.tidelock.model.Value;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -276,8 +277,9 @@ class DurableWaitingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aPortThatSavesForItsSuccessorDoesSoInInstalmentsAndLeavesNothingIfItRunsOn(boolean failsOver) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aPortThatSavesForItsSuccessorDoesSoInInstalmentsAndLeavesNothingIfItRunsOn(
+            boolean failsOver, boolean repeats) {
         cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=0");
         Value large = Value.json('"' + "x".repeat(1 << 20) + '"');
         Service writer = cluster.open("in", "writer");
@@ -300,6 +302,11 @@ class DurableWaitingTest {
         admin.freeze(1, false, () -> {});
         cluster.run(5);
 
+        if (repeats) {
+            // The freeze ended the writer's session.
+            cluster.open("in", "writer").put(large);
+            assertThat(takeOne(NO_TIMEOUT).taken).containsExactly(large);
+        }
         cluster.elect(0);
         Service late = cluster.open("out", "late");
         late.take();

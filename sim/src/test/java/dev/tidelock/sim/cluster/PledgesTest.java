@@ -10,6 +10,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Votes that go before their shares are saved. The writer's shard and the reader's both vote, and a third decides. */
 class PledgesTest {
+    /** For so long after a failover, an older writer might yet be heard of. */
+    private static final int INTRODUCTION_MILLIS = 300;
+
     private static final int WRITER = 1;
     private static final int READER = 2;
     private static final int COORDINATOR = 0;
@@ -133,6 +136,11 @@ class PledgesTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1000})
     void aLocalStepDoesNotWaitForTheCoordinatorOfStepsThatAreOver(int standingTakes) {
+        checkLocalStep(standingTakes, 0);
+        checkLocalStep(standingTakes, INTRODUCTION_MILLIS);
+    }
+
+    private void checkLocalStep(int standingTakes, int afterMillis) {
         Lockstep merger = new Lockstep("(near, far, out) { fifo<9>(near, out) sync(far, out) }", "far=0 near=1 out=1");
         Service far = merger.open("far");
         Service reader = merger.open("out", "reader");
@@ -146,13 +154,12 @@ class PledgesTest {
         merger.runUntil(20, () -> reader.completions() == 20);
         assertThat(merger.count("early_votes")).isPositive();
         failOverAlone(merger, 1);
-        // For so long, an older writer might yet be heard of.
-        merger.run(300);
+        merger.run(afterMillis);
 
         merger.open("near").put(Service.item(7));
         Service again = merger.open("out", "reader");
         again.session.take(21, Session.NO_TIMEOUT);
-        merger.run(10);
+        merger.run(INTRODUCTION_MILLIS - afterMillis + 10);
 
         assertThat(again.taken).containsExactly(Service.item(7));
     }
