@@ -6,15 +6,17 @@
 
 **Cause.** A frozen part turns requests away, and they are repeated until the connector runs. So they came back in any order, and the first to arrive found the other ports empty.
 
-**Fix.** When a part runs again after a change, or a refused one, its ports that save requests take part in no step for a second (`Admin.awaitReturns`). That is longer than any client or forwarder pauses between tries.
-The change ends when that second is over.
+**Fix.** When a part runs again after a change, or a refused one, its ports that save requests take part in no step for 2 s (`Admin.awaitReturns`). That is longer than any client or forwarder pauses between tries.
+The change ends when that time is over.
 
 **Failed attempt.** At first only steps that rely on an absence were held. A withdrawal that had been turned away still lost its race (`--side closed`).
 
+One second was too short. Beside a silent server, a library that has searched for 2 s tries only once a second, as a second tester showed (`faults/silent_server_delays_return.py`).
+
 **Set aside.** Saving the requests in the frozen part: they would come after its contents have been handed on. Waiting for the very clients that were turned away: an idle session is turned away too and never asks, and the new part may be on another shard.
 
-**What is left out.** A client that needs over a second to come back is treated as one whose request is still on its way.
+**What is left out.** A client that needs over 2 s to come back is treated as one whose request is still on its way.
 
-**Cost.** A change of a connector with a `lossy` or a priority takes a second longer, in which the steps at those ports wait.
+**Cost.** A change of a connector with a `lossy` or a priority takes 2 s longer, in which the steps at those ports wait.
 
 **Tests.** `DurableWaitingTest.aTakeThatAFrozenPartTurnedAwayHasTimeToComeBack`, `soHasAHighPut` and `andSoHasAWithdrawal`.

@@ -7,11 +7,14 @@ where it would have refused the put. The first reader got the item.
 
 **Cause.** An expression that fails stops its whole step. But only those whose result is drained, dropped or joined counted for the way into a holder.
 
-**Fix.** `Hurdles` collects every expression in the steps that bring an item to a holder. If a change adds one, the held items count as having come another way, so the way out must stay until they have left.
+**Fix.** `Hurdles` collects every expression in the steps that bring an item to a holder. If a change adds one, no expression behind the holder may go or be edited until the held items have left.
 Removing one changes nothing, and running totals are exempt, since they never leave.
+
+**A bug of the fix.** At first those items counted as having come another way, so nothing behind them could change. An independent model tester showed that a new tenant then kept its neighbour's buffer from gaining a plain reader
+(`faults/second_new_reader_is_refused.py`; `aBufferGainsReadersAndExpressionsWhenItsNeighboursDo`). They now have a mark of their own.
 
 **Set aside.** Counting only an expression that had been behind the holder. It refuses less, but a reworded one would pass.
 
-**Cost.** One change can no longer add a subscriber with a filter and edit what is behind its neighbour's full buffer. Edit behind the buffer first, or take the items.
+**Cost.** One change can no longer add a subscriber with a filter and edit an expression behind its neighbour's full buffer. Edit behind the buffer first, or take the items.
 
 **Tests.** `InheritanceTest.anExpressionThatCanFailDoesNotMoveAcrossItemsOnItsWayToAnotherReader` and `oneThatIsBothBesideAndBehindABufferMayBeEdited`.

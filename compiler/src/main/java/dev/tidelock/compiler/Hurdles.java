@@ -31,6 +31,11 @@ final class Hurdles {
         boolean isShortOf(Course heir) {
             return heir.passed.minus(heir.ahead).exceeds(passed);
         }
+
+        /** Whether an expression that might have stopped them on their way out is gone or edited. */
+        boolean isEasedIn(Course heir) {
+            return ahead.exceeds(heir.ahead);
+        }
     }
 
     private final PortSet[] passed;

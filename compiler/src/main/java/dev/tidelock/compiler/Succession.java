@@ -56,6 +56,8 @@ public final class Succession {
      * @param objection why items that went to the heir would end as in neither connector, as the end of a sentence
      * @param sameWayIn whether an item that was put to the old connector could have come to the heir as it is, and its partners to theirs
      * @param sameWayOut whether the heir's items pass the same expressions to the same readers
+     * @param harderWayIn whether an expression that could fail is added to the steps that bring items to it
+     * @param easierWayOut whether one is gone from those that take them on
      * @param sameTotal whether it is a running total, and only ports that come or go change the way out
      * @param newPort whether the heir serves a port that the old connector lacks
      * @param sameStart whether the heir starts with the same contents
@@ -68,11 +70,13 @@ public final class Succession {
             @Nullable String objection,
             boolean sameWayIn,
             boolean sameWayOut,
+            boolean harderWayIn,
+            boolean easierWayOut,
             boolean sameTotal,
             boolean newPort,
             boolean sameStart) {
         private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
-            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, false, false, true);
+            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, false, false, false, false, true);
         }
     }
 
@@ -114,9 +118,10 @@ public final class Succession {
                     heir == null ? null : objection(profile, heir),
                     heir != null
                             && profile.treatment().sameWayIn(heir.treatment())
-                            && !profile.course().growsIn(heir.course())
                             && !withOldPartners.contains(profile.holder()),
                     heir != null && profile.treatment().sameWayOut(heir.treatment()),
+                    heir != null && profile.course().growsIn(heir.course()),
+                    heir != null && profile.course().isEasedIn(heir.course()),
                     heir != null && profile.sameTotalIn(heir),
                     heir != null && heir.takes().hasStranger,
                     heir != null && profile.tokens() == heir.tokens()));
@@ -219,8 +224,8 @@ public final class Succession {
                 && !profile.sameTotalIn(heir)) {
             return "the way from it changes, and so does the way to the partners that its items wait for";
         }
-        if (profile.course().isShortOf(heir.course()) && !profile.treatment().sameWayOut(heir.treatment())) {
-            return "the way from it changes, and its items have not met a new expression beside the way to it";
+        if (profile.course().isShortOf(heir.course()) && profile.course().isEasedIn(heir.course())) {
+            return "an expression behind it goes or changes, and its items have not met a new expression beside the way to it";
         }
         if (old.bypasses(profile, heir)) {
             return "would gain a reader that may have had the same items already";

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * parts, and {@link #remove} the old. An undeployed connector is {@linkplain #retire retired} instead.
  */
 public interface Admin {
-    /** Longer than any client or forwarder pauses before it tries again, and the round trips of that try. */
-    Duration RETURN_TIME = Duration.ofSeconds(1);
+    /** A client library pauses for up to a second before it tries again, and that try takes several round trips. */
+    Duration RETURN_TIME = Duration.ofSeconds(2);
 
     /** Takes the next instalment of a part, unless that deployment has started here already. */
     void install(Delivery delivery, Consumer<Delivery.Receipt> saved);

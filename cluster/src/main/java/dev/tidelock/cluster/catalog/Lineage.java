@@ -2,6 +2,7 @@ package dev.tidelock.cluster.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What a connector cannot tell about the items that a change has handed to it. The maps name the buffers and cells that
@@ -9,13 +10,19 @@ import java.util.Map;
  *
  * @param stranded the buffers and cells that no put can reach, but acknowledged items can
  * @param cameOtherwise items that have passed other expressions than this connector has before their place
+ * @param metFewer items that have not met an expression which this connector has beside the way to their place
  * @param wentElsewhere items that one of {@code formerReaders} may have had already
  * @param formerReaders take ports that are gone, or have lost a writer
  */
 public record Lineage(
         List<String> stranded,
         Map<String, Long> cameOtherwise,
+        Map<String, Long> metFewer,
         Map<String, Long> wentElsewhere,
         List<String> formerReaders) {
-    public static final Lineage NONE = new Lineage(List.of(), Map.of(), Map.of(), List.of());
+    public static final Lineage NONE = new Lineage(List.of(), Map.of(), Map.of(), Map.of(), List.of());
+
+    public Lineage {
+        metFewer = Objects.requireNonNullElse(metFewer, Map.of());
+    }
 }

@@ -29,6 +29,7 @@ final class Pasts {
     private final Lineage lineage;
     private final Set<Holder> totals;
     private final Set<Holder> cameOtherwise;
+    private final Set<Holder> metFewer;
     private final Set<Holder> wentElsewhere;
     private final Set<Holder> feedingFormerReaders;
 
@@ -38,6 +39,7 @@ final class Pasts {
         this.lineage = lineage;
         totals = succession.totals();
         cameOtherwise = whereabouts(lineage.cameOtherwise());
+        metFewer = whereabouts(lineage.metFewer());
         wentElsewhere = whereabouts(lineage.wentElsewhere());
         feedingFormerReaders = succession.heirsThatFeed(Set.copyOf(lineage.formerReaders()));
     }
@@ -54,7 +56,8 @@ final class Pasts {
         if (match.objection() != null || match.sameWayOut()) {
             return match.objection();
         }
-        boolean came = cameOtherwise.contains(match.before());
+        boolean came =
+                cameOtherwise.contains(match.before()) || (match.easierWayOut() && metFewer.contains(match.before()));
         boolean returns = wentElsewhere.contains(match.before()) && feedingFormerReaders.contains(match.heir());
         if (match.sameTotal() && match.newPort() && (came || !match.sameWayIn()) && mayContainItems(match.before())) {
             return "would give a new port a total that may contain items from before a change of the way to it"
@@ -96,6 +99,7 @@ final class Pasts {
         return new Lineage(
                 lineage.stranded(),
                 narrow(lineage.cameOtherwise()),
+                narrow(lineage.metFewer()),
                 narrow(lineage.wentElsewhere()),
                 lineage.formerReaders());
     }
@@ -123,7 +127,7 @@ final class Pasts {
                 marks.put(match.before().name(), inherited(match.before(), stocks));
             }
         }
-        return new Lineage(stranded, marks, Map.of(), List.of());
+        return new Lineage(stranded, marks, Map.of(), Map.of(), List.of());
     }
 
     /** The mark of what a holder began the deployment with, if a cell has what it had then. */
@@ -144,6 +148,7 @@ final class Pasts {
         return new Lineage(
                 stranded,
                 marks(carried, match -> !match.sameWayIn() || cameOtherwise.contains(match.before())),
+                marks(carried, match -> match.harderWayIn() || metFewer.contains(match.before())),
                 served,
                 served.isEmpty() ? List.of() : List.copyOf(readers));
     }

@@ -268,6 +268,18 @@ class InheritanceTest {
     }
 
     @Test
+    void aBufferGainsReadersAndExpressionsWhenItsNeighboursDo() {
+        String row = "main(in, out%s) { sync(in, x) fifo<9>(x, y) transformer<\"value.body\">(y, out) %s }";
+        String tenant = "filter<\"value.bin == 2\">(in, u) fifo<9>(u, two) ";
+        Definition before = Bequest.define(row.formatted("", ""));
+        Definition tapped = Bequest.define(row.formatted(", two, tap", tenant + "transformer<\"value.id\">(y, tap)"));
+        Bequest first = new Bequest(before, atX("1"), Bequest.define(row.formatted(", two", tenant)));
+
+        assertThat(first.then(atX("1"), tapped).places()).hasSize(1);
+        assertThat(new Bequest(before, atX("1"), tapped).places()).hasSize(1);
+    }
+
+    @Test
     void oneThatIsBothBesideAndBehindABufferMayBeEdited() {
         String row = "main(in, out) { xrouter(in, x, y) fifo<9>(x, y) transformer<\"value * %d\">(y, out) }";
 

@@ -321,7 +321,7 @@ class DurableWaitingTest {
         reopen(placement.endsWith("1") ? 1 : 0);
         Service writer = cluster.open("in", "writer");
         writer.put(item(1));
-        cluster.run(700);
+        cluster.run(1700);
 
         Service reader = takeOne(NO_TIMEOUT);
         cluster.run(400);
@@ -342,7 +342,7 @@ class DurableWaitingTest {
         Service reader = cluster.open("out");
         reader.take();
         reader.take();
-        cluster.run(700);
+        cluster.run(1700);
         cluster.open("hi").put(item(1));
         cluster.run(400);
 
@@ -360,7 +360,7 @@ class DurableWaitingTest {
         cluster.open("lo").put(item(2));
         Service reader = cluster.open("out");
         reader.take();
-        cluster.run(700);
+        cluster.run(1700);
         Service forwarder = cluster.open("hi", "high");
         forwarder.session.identify(7);
         forwarder.session.withdraw(1);
