@@ -9,7 +9,8 @@ never there within one attempt. A buffer that had not been used for a second was
 and for a region on one shard, which never gathered.
 
 **Fix.** `Lookouts`. If an attempt has missed only ends at which rivals have passed the request, those stay reserved, and the next attempt begins when they are back. A buffer that is back is kept
-only while the missing ones have been away less than 1.5 times as long as it was. So a rival loses about one of its own turns, and a slow reader never sets a quick buffer's pace.
+only while the missing ones have been away less than 1.5 times as long as it was. So a slow reader never sets a quick buffer's pace.
+We thought that a rival would lose about one of its own turns. [That was wrong](kept-buffer-stalls-its-reader.md), and keeps are now limited further. With that the script fails again, with a wait of 22 s, and its case is `open`. The result below is from before.
 
 | Design | Verdict |
 |---|---|

@@ -165,7 +165,7 @@ final class Gathering {
                     .filter(end -> !view.isAvailable(end.viewIndex))
                     .toList();
             if (served || gathered || isLeftToChild(goal, missing) || !lookouts.await(goal, missing, nowTicket)) {
-                lookouts.end(goal);
+                lookouts.end(goal, nowTicket);
             }
             attempt = null;
             negotiation.reservations.tellChildren(false);
@@ -209,7 +209,7 @@ final class Gathering {
         List<Lane> waiting = IntStream.range(0, view.size())
                 .mapToObj(view::end)
                 .filter(end -> !end.definition.lossy() && !end.leftToParent && !pauses.containsKey(end))
-                .filter(end -> !lookouts.isFor(end) && (negotiation.seesOthers() || end.kind() != End.Kind.PUSH))
+                .filter(end -> !lookouts.holdsUp(end) && (negotiation.seesOthers() || end.kind() != End.Kind.PUSH))
                 .flatMap(end -> fallingShort && end.isHeld() ? end.lanes().stream() : Stream.ofNullable(end.first()))
                 .filter(lane -> lane.waitingSince() < nowTicket - voteNanos)
                 .filter(lane -> nowTicket - lastService(lane.end) > voteNanos
@@ -300,7 +300,7 @@ final class Gathering {
     }
 
     /** A child's steps count when they are planned, and they may all fall short. */
-    private static long lastService(LiveEnd end) {
+    static long lastService(LiveEnd end) {
         return end instanceof MirrorEnd mirror ? Math.min(lastUse(end), mirror.movedTicket) : lastUse(end);
     }
 

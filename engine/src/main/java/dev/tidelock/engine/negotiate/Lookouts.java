@@ -5,9 +5,11 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.negotiate.Gathering.Goal;
 import dev.tidelock.model.End;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +20,24 @@ import org.jspecify.annotations.Nullable;
  * step's other ends are free meanwhile.
  *
  * <p>A buffer that is back is kept from all steps only while the missing ends have been away not much longer than it was,
- * so a slow buffer never sets the pace of a quick one.
+ * so a slow buffer never sets the pace of a quick one. It is let go for a request that is about to expire, and {@link
+ * Setbacks} limit the tries that serve nobody.
  */
 final class Lookouts {
     private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long LONGEST_KEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MOST_LOOKOUTS = 16;
 
-    private record Lookout(Goal goal, List<LiveEnd> ends, long untilTicket) {
+    /** A request with less time left, beyond that for the votes on its step, cannot wait for a kept buffer. */
+    private static final long PRESSING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private record Lookout(Goal goal, List<LiveEnd> ends, long sinceTicket) {
         Stream<LiveEnd> missing(View view) {
             return ends.stream().filter(end -> !view.isAvailable(end.viewIndex));
+        }
+
+        boolean isDue(View view) {
+            return missing(view).findAny().isEmpty();
         }
     }
 
@@ -36,6 +46,9 @@ final class Lookouts {
 
     /** The awaited buffers, each with the ticket at which it was last seen to have come back. */
     private final Map<LiveEnd, Long> returns = new HashMap<>(0);
+
+    private final Set<LiveEnd> kept = new HashSet<>(0);
+    private final Setbacks setbacks = new Setbacks();
 
     static boolean isContestedBuffer(LiveEnd end, Lane lane, long nowTicket) {
         return Gathering.isBuffer(end.kind()) && isContested(end, lane, nowTicket);
@@ -51,8 +64,9 @@ final class Lookouts {
         return lookouts.isEmpty() && returns.isEmpty();
     }
 
-    boolean isFor(LiveEnd waiting) {
-        return lookouts.containsKey(waiting);
+    /** Whether the end waits for a lookout, its own or one that keeps it, and so needs no other attempt. */
+    boolean holdsUp(LiveEnd waiting) {
+        return lookouts.containsKey(waiting) || kept.contains(waiting);
     }
 
     Stream<LiveEnd> ends() {
@@ -62,6 +76,8 @@ final class Lookouts {
     void forget() {
         lookouts.clear();
         returns.clear();
+        kept.clear();
+        setbacks.forget();
     }
 
     /**
@@ -72,31 +88,44 @@ final class Lookouts {
         Lookout before = lookouts.get(goal.lane().end);
         long ports = missing.stream().filter(end -> end.kind().port()).count();
         if (missing.isEmpty()
+                || setbacks.sparesAny(missing, nowTicket)
                 || !missing.stream().allMatch(end -> isContested(end, goal.lane(), nowTicket))
                 || (before == null ? ports > 1 || lookouts.size() >= MOST_LOOKOUTS : ports > 0)) {
             return false;
         }
-        Stream<LiveEnd> kept =
+        Stream<LiveEnd> earlier =
                 before == null ? Stream.of() : before.ends().stream().filter(end -> Gathering.isBuffer(end.kind()));
-        List<LiveEnd> ends = Stream.concat(kept, missing.stream()).distinct().toList();
-        lookouts.put(goal.lane().end, new Lookout(goal, ends, nowTicket + LONGEST_WAIT_NANOS));
+        List<LiveEnd> ends = Stream.concat(earlier, missing.stream()).distinct().toList();
+        lookouts.put(goal.lane().end, new Lookout(goal, ends, nowTicket));
         return true;
     }
 
-    void end(Goal goal) {
-        lookouts.remove(goal.lane().end);
+    void end(Goal goal, long nowTicket) {
+        Lookout ended = lookouts.remove(goal.lane().end);
+        if (ended != null) {
+            noteSetback(ended, nowTicket);
+        }
     }
 
-    /** Returns whether it has ended any whose request has gone, or whose ends are not coming. */
+    /** Returns whether it has ended any whose request has gone, whose ends are not coming, or whose buffers are spared. */
     boolean endPointless(long nowTicket) {
-        return lookouts.values().removeIf(lookout -> lookout.goal().isReached() || nowTicket > lookout.untilTicket());
+        boolean spared = lookouts.values().removeIf(lookout -> setbacks.sparesAny(lookout.ends(), nowTicket));
+        List<Lookout> over = lookouts.values().stream()
+                .filter(lookout -> lookout.goal().isReached() || nowTicket - lookout.sinceTicket() > LONGEST_WAIT_NANOS)
+                .toList();
+        over.forEach(lookout -> end(lookout.goal(), nowTicket));
+        return spared || !over.isEmpty();
+    }
+
+    private void noteSetback(Lookout lookout, long nowTicket) {
+        setbacks.note(lookout.ends(), lookout.goal(), lookout.sinceTicket(), nowTicket);
     }
 
     /** A goal whose awaited ends are all back. */
     @Nullable
     Goal due(View view) {
         return lookouts.values().stream()
-                .filter(lookout -> lookout.missing(view).findAny().isEmpty())
+                .filter(lookout -> lookout.isDue(view))
                 .map(Lookout::goal)
                 .findFirst()
                 .orElse(null);
@@ -108,8 +137,16 @@ final class Lookouts {
         returns.replaceAll((end, ticket) ->
                 ticket < Gathering.lastUse(end) && view.isAvailable(end.viewIndex) ? nowTicket : ticket);
         returns.forEach((end, returnTicket) -> {
+            boolean keeps = !inAttempt.contains(end) && isWorthKeeping(end, returnTicket, view, nowTicket);
+            if (keeps) {
+                kept.add(end);
+            } else if (kept.remove(end)) {
+                awaiting(end)
+                        .filter(lookout -> !lookout.isDue(view))
+                        .forEach(lookout -> noteSetback(lookout, nowTicket));
+            }
             if (!inAttempt.contains(end)) {
-                view.withhold(end.viewIndex, isWorthKeeping(end, returnTicket, view, nowTicket));
+                view.withhold(end.viewIndex, keeps);
             }
         });
         returns.keySet().removeIf(end -> ends().noneMatch(end::equals));
@@ -120,9 +157,25 @@ final class Lookouts {
             return false;
         }
         long awayNanos = returnTicket - Gathering.lastUse(end);
-        return lookouts.values().stream()
-                .filter(lookout -> lookout.ends().contains(end))
+        return awaiting(end)
                 .anyMatch(lookout -> lookout.missing(view)
-                        .allMatch(other -> nowTicket - Gathering.lastUse(other) < awayNanos + awayNanos / 2));
+                                .allMatch(other -> nowTicket - Gathering.lastUse(other) < awayNanos + awayNanos / 2)
+                        && !hasPressingRival(lookout, view));
+    }
+
+    private Stream<Lookout> awaiting(LiveEnd end) {
+        return lookouts.values().stream().filter(lookout -> lookout.ends().contains(end));
+    }
+
+    private static boolean hasPressingRival(Lookout lookout, View view) {
+        long voteNanos = view.ends()
+                .filter(end -> !end.piece.isOwn())
+                .mapToLong(end -> end.piece.votes.usualNanos())
+                .max()
+                .orElse(0);
+        return view.ends()
+                .filter(end -> end.first() != null && !lookout.goal().ends().contains(end))
+                .flatMap(end -> end.lanes().stream())
+                .anyMatch(lane -> lane.isFree() && lane.nanosLeft() < PRESSING_NANOS + voteNanos);
     }
 }

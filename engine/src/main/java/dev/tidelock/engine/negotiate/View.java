@@ -11,11 +11,13 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A region's automaton over the fragments that one leader sees, with their ends as that leader may use them. */
@@ -56,6 +58,10 @@ final class View implements Ends {
 
     LiveEnd end(int index) {
         return ends[index];
+    }
+
+    Stream<LiveEnd> ends() {
+        return Arrays.stream(ends);
     }
 
     /** Has only the steps that lie wholly behind one child, and is only for questions. Its ends have the same numbers. */
