@@ -222,15 +222,16 @@ class CallersTest extends ClientFixture {
         CompletableFuture<Thread> waiter = new CompletableFuture<>();
         CompletableFuture<Void> outer = reader.takeAsync().thenRun(() -> {
             CompletableFuture<Outcome> later = reader.takeAsync();
-            CompletableFuture<Void> inner = CompletableFuture.allOf(other.takeAsync(), other.takeAsync())
-                    .thenRun(later::join);
+            CompletableFuture<Outcome> first = other.takeAsync();
+            CompletableFuture<Void> inner =
+                    CompletableFuture.allOf(first, other.takeAsync()).thenRun(later::join);
             waiter.complete(Thread.currentThread());
             inner.join();
         });
         assertAllComplete(putAll(writer, items(1, 2)));
         assertThat(waiter).succeedsWithin(30, TimeUnit.SECONDS);
         while (!(LockSupport.getBlocker(waiter.join()) instanceof CompletableFuture.AsynchronousCompletionTask)) {
-            Thread.yield();
+            LockSupport.parkNanos(1_000_000);
         }
 
         assertAllComplete(putAll(writer, items(2, 5)));
