@@ -24,6 +24,6 @@ Below such a parent, the ends are offered as blocked until the echo is back.
 **A test that changed.** `PledgesTest.aLocalStepDoesNotWaitForTheCoordinatorOfStepsThatAreOver` wanted a step 10 ms after a failover, with the shard above silent. No leader can tell by then whether an older
 writer waits there. The requests now come 300 ms later, and still have 10 ms. The bug that it guards against was a wait without end.
 
-**Cost.** A region that spans shards makes its first step after two or three round trips, or more in a deep tree, 300 ms if a neighbour is down, and 700 ms at most. The peer protocol has a new message.
+**Cost.** A region that spans shards makes its first step after two or three round trips, or more in a deep tree, 300 ms if a neighbour is down, and 700 ms at most, or [less after a slow election](introductions-delay-failover.md). The peer protocol has a new message.
 
 **Still open** (`--fault change`). A change ends the requests at ports that save none, and their repeats race. A part cannot wait for a repeat of which it knows nothing. It showed in 1 of 8 steps.

@@ -47,6 +47,9 @@ public interface Engine {
      */
     Turn relay(long nowNanos);
 
+    /** Before the first turn: the shard's last leader was last heard at that time, so its clients have waited since. */
+    default void noteVacancy(long sinceNanos) {}
+
     /** When the next turn is due if no input arrives. It may lie in the past. */
     long nextTurnNanos();
 

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * What a group replicates. Calls come one at a time, in order with the group's {@link Group.Completion}s, on the
@@ -34,6 +35,11 @@ public interface StateMachine {
 
     /** This copy leads in the term, and every record of earlier terms has been applied. */
     void becameLeader(long term);
+
+    /** The same, with the time on the loop's clock at which this copy last heard another leader, if it ever has. */
+    default void becameLeader(long term, OptionalLong vacantSinceNanos) {
+        becameLeader(term);
+    }
 
     /**
      * This copy no longer leads. Follows each {@link #becameLeader}, also when the group is stopped. Records that

@@ -196,13 +196,20 @@ final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public synchronized void becameLeader(long term) {
+    public void becameLeader(long term) {
+        becameLeader(term, OptionalLong.empty());
+    }
+
+    @Override
+    public synchronized void becameLeader(long term, OptionalLong vacantSinceNanos) {
         feeds.endAll();
         Queue<Turn> turns = new ConcurrentLinkedQueue<>();
         ownTurns = turns;
         quarters.close();
         quarters = new HeapQuarters();
-        leading.began(term, current().lead(term, EngineHost.nowNanos(), quarters), fences, turn -> {
+        Engine engine = current().lead(term, EngineHost.nowNanos(), quarters);
+        vacantSinceNanos.ifPresent(engine::noteVacancy);
+        leading.began(term, engine, fences, turn -> {
             byte[] record = engineRecord(turn);
             if (record.length > 0) {
                 turns.add(turn.recordOnly());

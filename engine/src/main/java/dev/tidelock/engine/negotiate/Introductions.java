@@ -20,6 +20,12 @@ final class Introductions {
 
     private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
+    /** A part must run again within 2 s of a failure. This leaves the time for a step and its answer between far sites. */
+    private static final long AFTER_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+    /** A shard that had no leader for longer lacked its majority, or the fragment has begun for another cause. */
+    private static final long FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private enum Phase {
         UNBEGUN,
         LISTENING,
@@ -33,6 +39,7 @@ final class Introductions {
     private final List<Messages.Echo> echoes = new ArrayList<>(0);
     private Phase phase;
     private long beganNanos;
+    private long allowedNanos;
     private List<Integer> askedPath = List.of();
     private boolean answered;
 
@@ -64,11 +71,12 @@ final class Introductions {
         if (phase == Phase.UNBEGUN) {
             phase = Phase.LISTENING;
             beganNanos = region.context.nowNanos;
+            allowedNanos = allowedNanos();
             region.context.timers.after(SILENCE_NANOS, this::noteNews);
-            region.context.timers.after(LONGEST_NANOS, this::noteNews);
+            region.context.timers.after(allowedNanos, this::noteNews);
         }
         long ageNanos = region.context.nowNanos - beganNanos;
-        boolean late = ageNanos >= LONGEST_NANOS;
+        boolean late = ageNanos >= allowedNanos;
         if (phase == Phase.LISTENING && (late || hasHeardAll(ageNanos))) {
             phase = Phase.ASKING;
             negotiation.offers.reportPieces();
@@ -105,6 +113,13 @@ final class Introductions {
             echoes.add(echo);
         }
         region.schedule();
+    }
+
+    private long allowedNanos() {
+        long vacantNanos = beganNanos - region.context.vacantSinceNanos.orElse(beganNanos);
+        return vacantNanos > FAILOVER_NANOS
+                ? LONGEST_NANOS
+                : Math.clamp(AFTER_FAILURE_NANOS - vacantNanos, 0, LONGEST_NANOS);
     }
 
     private boolean hasHeardAll(long ageNanos) {

@@ -19,6 +19,7 @@ import dev.tidelock.engine.turn.Counter;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** The engine: it takes a turn through the stages that {@link Context} lists. */
@@ -68,6 +69,11 @@ final class Leader implements Engine {
             context.count(Counter.PARCELS_PASSED);
         }
         return nextHop;
+    }
+
+    @Override
+    public void noteVacancy(long sinceNanos) {
+        context.vacantSinceNanos = OptionalLong.of(sinceNanos);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -66,6 +67,9 @@ public final class Context {
     public int untoldAnswers;
 
     public Host host = Host.NONE;
+
+    /** See {@link dev.tidelock.engine.Engine#noteVacancy}. */
+    public OptionalLong vacantSinceNanos = OptionalLong.empty();
 
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.shard = store.shard();

@@ -8,6 +8,7 @@ import dev.tidelock.replication.storage.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -166,10 +167,11 @@ final class Applier {
 
     private void beginTerm(long term) {
         servingTerm = term;
+        OptionalLong vacantSinceNanos = run.raft.leaderHeardNanos();
         run.onMachineStrand(() -> {
             long beganNanos = run.nowNanos();
             machineLeads = true;
-            machine.becameLeader(term);
+            machine.becameLeader(term, vacantSinceNanos);
             long tookMillis = TimeUnit.NANOSECONDS.toMillis(run.nowNanos() - beganNanos);
             LOG.info("Leading {} in term {}, after {} ms to take over", run.setting.groupId, term, tookMillis);
         });

@@ -17,6 +17,7 @@ import dev.tidelock.replication.raft.Message.Saved;
 import dev.tidelock.replication.raft.Message.VoteRequest;
 import dev.tidelock.replication.storage.Entry;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class Raft {
     private boolean missedDating;
     private @Nullable String leader;
     private long leaderHeardNanos;
+    private boolean hasFollowed;
     private long resignedTerm;
     private @Nullable Leader leading;
     private int snapshotsHeld;
@@ -89,6 +91,11 @@ public final class Raft {
     /** The server that this copy takes for the leader, which may be itself. */
     public @Nullable String leader() {
         return leader;
+    }
+
+    /** When another copy was last heard to lead. */
+    public OptionalLong leaderHeardNanos() {
+        return hasFollowed ? OptionalLong.of(leaderHeardNanos) : OptionalLong.empty();
     }
 
     public @Nullable Leader leading() {
@@ -376,6 +383,7 @@ public final class Raft {
         checkState(leading == null, "%s and %s both lead in term %s", self, server, term);
         if (resignedTerm < term) {
             leaderHeardNanos = host.nowNanos();
+            hasFollowed = true;
             if (leader == null) {
                 leader = server;
                 election.settle();

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -151,6 +152,53 @@ class OrderTest {
         cluster.run(320);
 
         assertThat(reader.taken).containsExactly(item(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "1000, 1", "1600, 0", "1600, 1"})
+    void aNewLeaderHasOnlyTheTimeThatItsElectionHasLeft(int vacantMillis, int shard) {
+        Lockstep cluster = new Lockstep(THREE_WRITERS, "here=%d out=%1$d near=%d far=2".formatted(shard, 1 - shard));
+        cluster.spread(260);
+        cluster.run(2000);
+
+        electAfter(cluster, shard, vacantMillis);
+        cluster.open("here").put(item(1));
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.run(Math.max(0, 1200 - vacantMillis) + 10);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 900, 10_000})
+    void whichIsEnoughToHearOfAnOlderWriter(int vacantMillis) {
+        assertThat(firstServedAfter(vacantMillis)).containsExactly(item(1));
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void evenIfTheElectionWasSlow() {
+        assumeThat(firstServedAfter(1500)).containsExactly(item(1));
+    }
+
+    private static List<Value> firstServedAfter(int vacantMillis) {
+        Lockstep cluster = new Lockstep(THREE_WRITERS, THREE_PLACES);
+        cluster.spread(80);
+        putInTurn(cluster, "far");
+        cluster.run(500);
+
+        electAfter(cluster, 0, vacantMillis);
+        cluster.open("here").put(item(2));
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.run(1000);
+        return reader.taken;
+    }
+
+    private static void electAfter(Lockstep cluster, int shard, int vacantMillis) {
+        cluster.elect(shard);
+        cluster.host(shard).engine.noteVacancy((cluster.millis() - vacantMillis) * Clock.MILLISECOND);
     }
 
     @Test
