@@ -5,7 +5,7 @@ A cluster of three grows to six, and a queue is moved to the new s4. The operato
 before, with every `catalog.json.gz`. docs/operations.md#backups says that the shards keep what it has forgotten
 "until a later catalog is put back". So a later one is put back, and the 10 items must be there. `--way drain` has six
 servers from the start, and drains those of the queue's shard after the backup. `--control` takes the backup after all
-that.
+that. With `--health` the cluster must also become healthy with the later catalog.
 """
 
 import time
@@ -13,7 +13,7 @@ import time
 from backups import CATALOG, SEEDS, VIEW, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
-OPTIONS = options(way=("grow", "drain"), control=False)
+OPTIONS = options(way=("grow", "drain"), health=False, control=False)
 ITEMS = list(range(1, 11))
 ALL = range(6)
 
@@ -28,13 +28,15 @@ def case() -> Verdict:
         def holders() -> list[str]:
             return [server.id for server in cluster.servers if (server.data / f"groups/shard-{shard}").exists()]
 
-        def restore(name: str) -> None:
+        def restore(name: str) -> bool:
             for server in ALL:
                 cluster.put_back(name, server, CATALOG)
                 cluster.put_back(name, server, VIEW)
             launch(ALL)
-            say(f"with the {name} catalog, healthy:", cluster.becomes_healthy(6, 18), cluster.waits())
+            healthy = cluster.becomes_healthy(6, 18)
+            say(f"with the {name} catalog, healthy:", healthy, cluster.waits())
             say(f"shard {shard} has files on", holders())
+            return bool(healthy)
 
         first = range(3 if OPTIONS.way == "grow" else 6)
         launch(first)
@@ -65,7 +67,8 @@ def case() -> Verdict:
 
         restore("later" if OPTIONS.control else "earlier")
         cluster.stop_all()
-        restore("later")
+        if not restore("later") and OPTIONS.health:
+            return False, "the cluster is not healthy with the later catalog"
         got = cluster.drain("q/out", patience=5)[0]
         return got == ITEMS, f"{len(got)} of {len(ITEMS)} items are left on a shard that was never touched"
 

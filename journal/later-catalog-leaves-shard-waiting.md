@@ -10,4 +10,6 @@ A fifth run showed it too: all 10 items came, but shards 3 and 5 each waited for
 
 **Cause.** Not established. In one log the earlier catalog had moved another, empty shard. Two servers then took the later backup for the older one and ran no copy, and `status` asked for `recover`. The same may have happened to the queue's shard in the first run.
 
-**Still to do.** No fix has been tried, and nobody has checked whether `recover` then gives all items. The script checks only the items, so an `open` case must make the earlier catalog move the queue's shard, and check health too.
+**Still to do.** No fix has been tried, and nobody has checked whether `recover` then gives all items.
+
+**Test.** `restored_catalog_deletes_copies --health` is expected to fail. It does not make the earlier catalog move the queue's own shard.

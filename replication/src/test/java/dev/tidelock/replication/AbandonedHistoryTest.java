@@ -134,6 +134,35 @@ class AbandonedHistoryTest extends ClusterTest {
         assumeThat(agreed).containsAll(wanted);
     }
 
+    /** Expected to fail in the same way. */
+    @Test
+    void twoCopiesThatWentOnFromLongBeforeAnUpgradeThatWasGivenUpKeepTheirWork() throws IOException {
+        cluster.day = BEFORE_ANY_DATE;
+        runAndStop(1, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.backUp(id);
+        }
+        List<Long> monday = List.copyOf(cluster.acknowledged);
+        runAndStop(20, 100);
+        runAndStop(20, 100);
+        cluster.day = 0;
+        runAndStop(1, 100);
+        for (String id : TestCluster.ABC) {
+            cluster.swapWithBackup(id);
+        }
+        cluster.acknowledged.retainAll(monday);
+        cluster.day = BEFORE_ANY_DATE;
+        runAndStop(1, 100);
+        List<Long> wanted = List.copyOf(cluster.acknowledged);
+
+        cluster.swapWithBackup("a");
+        cluster.acknowledged.retainAll(monday);
+        cluster.day = 3;
+        runAndStop(1, 100);
+
+        assumeThat(agreed).containsAll(wanted);
+    }
+
     private void runAndStop(int count, int recordBytes) throws IOException {
         cluster.day++;
         cluster.start("a", "b", "c");
