@@ -12,6 +12,6 @@ bounds what that takes.
 
 **Cost.** Puts behind a gap may be rejected with 429 and sent again.
 
-**Not fixed.** A `cancel` or `done` that lies behind unread puts on a held-back stream still waits for them.
+A `cancel` or `done` that lies behind unread puts on a held-back stream [has a fix of its own](cancel-waits-behind-puts.md).
 
 **Test.** `WaitingPutsTest.aStreamIsReadWhileItsNextPutIsMissing`.
