@@ -157,10 +157,12 @@ class AbandonedHistoryTest extends ClusterTest {
 
         cluster.swapWithBackup("a");
         cluster.acknowledged.retainAll(monday);
-        cluster.day = 3;
-        runAndStop(1, 100);
+        cluster.day = 4;
+        cluster.start("a", "b", "c");
+        cluster.commit(1);
 
-        assumeThat(agreed).containsAll(wanted);
+        assumeThat(cluster.leader().ledger().numbers()).containsAll(wanted);
+        cluster.assertAllAgree();
     }
 
     private void runAndStop(int count, int recordBytes) throws IOException {

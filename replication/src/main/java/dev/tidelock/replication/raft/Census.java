@@ -23,6 +23,7 @@ final class Census {
     private final List<String> expected;
     private final boolean forced;
     private final Map<String, Answer> answers = new HashMap<>();
+    private final SortedSet<String> dated = new TreeSet<>();
     private final Set<String> absent = new HashSet<>();
 
     /**
@@ -38,6 +39,11 @@ final class Census {
 
     void record(String serverId, Answer answer) {
         answers.put(serverId, answer);
+        if (Terms.isDated(answer.position().term())) {
+            dated.add(serverId);
+        } else {
+            dated.remove(serverId);
+        }
     }
 
     /** The server has said, during this pass, that it runs no copy. */
@@ -118,6 +124,16 @@ final class Census {
                 .max(Comparator.comparing(rival -> rival.getValue().position()))
                 .filter(rival -> rival.getValue().members().isQuorum(against::containsKey))
                 .map(Map.Entry::getKey);
+    }
+
+    /**
+     * One of a majority whose logs have {@linkplain Terms dated} terms, while this one has none. It may be from a history
+     * that was given up, and no entry's numbers would show it. It is not needed either, since each of those logs has all that
+     * was committed before its first dated entry. A promise does not count: it does not say what the third copy has.
+     */
+    Optional<String> wentOnDated(RaftLog own) {
+        boolean undated = own.last().index() > 0 && !Terms.isDated(own.last().term());
+        return undated && newest().members().isQuorum(dated::contains) ? Optional.of(dated.first()) : Optional.empty();
     }
 
     /** The servers whose answers are still needed. */

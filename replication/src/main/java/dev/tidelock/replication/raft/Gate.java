@@ -154,8 +154,7 @@ final class Gate {
 
     private void review(Census census) {
         standing().forEach(census::excuseThird);
-        Optional<String> rival =
-                open ? Optional.empty() : census.outvotes(raft.log).or(() -> census.wentOnUndated(raft.log));
+        Optional<String> rival = open ? Optional.empty() : rivalIn(census);
         if (rival.isPresent()) {
             host.diverged(rival.get());
             return;
@@ -185,6 +184,13 @@ final class Gate {
             spentTerm = Math.max(first.highestTerm(), census.highestTerm());
             raft.admit(spentTerm);
         }
+    }
+
+    /** A server whose history must replace this copy's. Logs that are first dated between the passes are just being upgraded. */
+    private Optional<String> rivalIn(Census census) {
+        return census.outvotes(raft.log)
+                .or(() -> census.wentOnUndated(raft.log))
+                .or(() -> firstPass == null ? census.wentOnDated(raft.log) : Optional.empty());
     }
 
     String waitingFor() {

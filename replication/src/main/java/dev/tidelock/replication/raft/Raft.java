@@ -60,7 +60,6 @@ public final class Raft {
     private long term;
     private String votedFor;
     private boolean incomplete;
-    private boolean missedDating;
     private @Nullable String leader;
     private long leaderHeardNanos;
     private boolean hasFollowed;
@@ -303,7 +302,6 @@ public final class Raft {
             return;
         }
         switch (message) {
-            case Append _, Offer _ when isUnprovable() -> host.diverged(from);
             case Append append when contradicts(append) -> host.diverged(from);
             case Offer offer when log.contradicts(offer.snapshot()) -> host.diverged(from);
             case Append append -> append(from, append);
@@ -318,22 +316,6 @@ public final class Raft {
                 }
             }
         }
-    }
-
-    /**
-     * Whether this log has no {@linkplain Terms dated} term, and the group had one already when this copy started. It may
-     * then be from a history that was given up, and no entry's numbers would show it. Nothing is lost with it, since the
-     * leader has all that was committed.
-     */
-    private boolean isUnprovable() {
-        // The floor may have vanished since.
-        return missedDating && isUndatedBelowFloor();
-    }
-
-    private boolean isUndatedBelowFloor() {
-        return log.last().index() > 0
-                && !Terms.isDated(log.last().term())
-                && Terms.isDated(gate.floor().term());
     }
 
     private boolean contradicts(Append append) {
@@ -427,7 +409,6 @@ public final class Raft {
 
     /** The gate has opened. */
     void admit(long spentTerm) {
-        missedDating = isUndatedBelowFloor();
         if (spentTerm > term) {
             enterTerm(spentTerm, "");
         }

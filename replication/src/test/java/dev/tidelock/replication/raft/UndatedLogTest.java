@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Term 1 is of a release that only counted its terms, and 40000000 is a {@linkplain Terms date}. */
 class UndatedLogTest {
@@ -13,9 +15,20 @@ class UndatedLogTest {
 
     @Test
     void aLogFromBeforeTheUpgradeIsGivenUpThoughItSeemsToMatch() {
-        stage.play("group a b c; disk a" + DATED + "; disk b" + DATED + "; disk c 1 1; start a b c; deliver");
+        stage.play("group a b c; disk a" + DATED + "; disk b" + DATED + "; disk c 1 1");
 
-        assertThatThrownBy(() -> stage.play("campaign a; deliver")).hasMessage("c has committed other entries than a");
+        assertThatThrownBy(() -> stage.play("start a b c; deliver; campaign a; deliver"))
+                .hasMessage("c has committed other entries than a");
+    }
+
+    @ParameterizedTest(name = "the third log has the terms {0}")
+    @ValueSource(strings = {"1 1", "1"})
+    void noLogIsGivenUpWhileOnlyTheLeadersIsDated(String third) {
+        stage.play("group a b c; disk a" + DATED + "; disk b 1 1; disk c " + third);
+
+        stage.play("start a b c; deliver; campaign a; deliver");
+
+        assertAllEndAt(new Position(40_000_001, 4));
     }
 
     @Test
