@@ -13,6 +13,7 @@ passes wide routers, and an output that it cannot see the end of takes its turn.
 
 **Cost.** A port whose first client is blocked may be searched twice for a step.
 
-**What is left.** Readers behind more than about twenty two-way routers are served in turn, and not strictly by age.
+**Still open.** Readers behind a chain of over 30 two-way routers are served in turn, and not by age, since the walk still ends after 64 wires. An independent model reviewer showed that on a real server
+with 40, and `OrderTest.evenIfTheChainIsLong` is expected to fail. A longer walk was not tried. Each router keeps the sinks behind it, so without a bound a chain's memory would grow with the square of its length.
 
 **Test.** `OrderTest`. The cases of all three rows fail without their fixes.

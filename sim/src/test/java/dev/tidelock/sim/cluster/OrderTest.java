@@ -9,6 +9,7 @@ import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,18 +46,44 @@ class OrderTest {
                 "(in, x[1..%1$d], y[1..%1$d]) { xrouter(in, l, r) xrouter(l, x[1..%1$d]) xrouter(r, y[1..%1$d]) }"
                         .formatted(width),
                 "");
-        List<Service> readers = List.of("x[" + width + "]", "x[1]", "y[" + width + "]", "y[1]").stream()
-                .map(cluster::open)
-                .toList();
+
+        assertThat(servedByAge(cluster, "x[" + width + "]", "x[1]", "y[" + width + "]", "y[1]"))
+                .containsExactly(item(0), item(1), item(2), item(3));
+    }
+
+    @Test
+    void soAreThoseBehindAChainOfRouters() {
+        assertThat(servedAlongChain(30)).containsExactly(item(0), item(1), item(2), item(3));
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void evenIfTheChainIsLong() {
+        List<Value> served = servedAlongChain(40);
+
+        assertThatThrownBy(() -> assertThat(served).containsExactly(item(0), item(1), item(2), item(3)))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static List<Value> servedAlongChain(int routers) {
+        Lockstep cluster = new Lockstep("""
+                (in, near, x[1..%1$d]) {
+                  xrouter(in, near, r[1]) { xrouter(r[i], x[i], r[i+1]) | i : <1..%2$d> } sync(r[%1$d], x[%1$d])
+                }""".formatted(routers, routers - 1), "");
+        return servedByAge(cluster, "x[" + routers + "]", "x[" + (routers - 1) + "]", "near", "x[1]");
+    }
+
+    /** What readers get that begin to wait at these ports in turn, when as many items are put. */
+    private static List<Value> servedByAge(Lockstep cluster, String... ports) {
+        List<Service> readers = Stream.of(ports).map(cluster::open).toList();
         for (Service reader : readers) {
             reader.take();
             cluster.run(100);
         }
         Service writer = cluster.open("in");
-        IntStream.range(0, 4).forEach(number -> writer.put(item(number)));
+        IntStream.range(0, ports.length).forEach(number -> writer.put(item(number)));
         cluster.run(100);
-
-        assertThat(readers).flatMap(reader -> reader.taken).containsExactly(item(0), item(1), item(2), item(3));
+        return readers.stream().flatMap(reader -> reader.taken.stream()).toList();
     }
 
     @Test
