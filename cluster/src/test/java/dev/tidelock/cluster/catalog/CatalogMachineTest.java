@@ -62,16 +62,6 @@ class CatalogMachineTest {
     }
 
     private static Layout layout(long id) {
-        return new Layout(
-                id,
-                "",
-                new Layout.Size(0, 0, 0, 0),
-                List.of(),
-                Map.of(),
-                Map.of(),
-                List.of(),
-                List.of(),
-                Lineage.NONE,
-                null);
+        return Catalogs.layout(id, List.of());
     }
 }

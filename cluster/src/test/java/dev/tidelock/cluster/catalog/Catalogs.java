@@ -21,12 +21,15 @@ public final class Catalogs {
 
     /** Of one part. */
     public static Layout layout(long id, int shard) {
-        var part = new Layout.PartPlace(shard, 1, List.of(), null, null);
+        return layout(id, List.of(new Layout.PartPlace(shard, 1, List.of(), null, null)));
+    }
+
+    public static Layout layout(long id, List<Layout.PartPlace> parts) {
         return new Layout(
                 id,
                 "",
                 new Layout.Size(0, 0, 0, 0),
-                List.of(part),
+                parts,
                 Map.of(),
                 Map.of(),
                 List.of(),

@@ -9,7 +9,6 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
 import java.util.List;
@@ -69,17 +68,7 @@ class RepairPlanTest {
         enrol(39, 3, 3, 0.3);
         Shard full = catalog.dataShards().getFirst();
         var part = new Layout.PartPlace(full.id(), 2500, List.of(), null, null);
-        var layout = new Layout(
-                1,
-                "",
-                new Layout.Size(0, 0, 0, 0),
-                List.of(part),
-                Map.of(),
-                Map.of(),
-                List.of(),
-                List.of(),
-                Lineage.NONE,
-                null);
+        var layout = Catalogs.layout(1, List.of(part));
 
         edit(edit -> edit.put(new Deployment("large", Deployment.Stage.RUNNING, layout, null)));
         edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));

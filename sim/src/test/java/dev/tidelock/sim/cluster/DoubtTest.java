@@ -98,54 +98,55 @@ class DoubtTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 50, 100, 200, 1000, 2000})
     void aStreamGoesOnIfAShardIsCutAfterOneStepOfItsOwn(int laterMillis) {
-        Lockstep cluster = new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
-        Service writer = cluster.open("pb");
-        Service reader = cluster.open("tc");
-        Service rival = cluster.open("ta");
-        Runnable traffic = () -> {
-            reader.keepOpen(500);
-            if (cluster.millis() % 2 == 0) {
-                writer.put(item(0));
-            }
-        };
-        cluster.spread(20);
-        cluster.run(500, traffic);
-        rival.take();
-        for (int waited = 0; rival.taken.isEmpty(); waited++) {
+        RivalledStream stream = new RivalledStream();
+        Lockstep cluster = stream.cluster;
+        stream.rival.take();
+        for (int waited = 0; stream.rival.taken.isEmpty(); waited++) {
             assertThat(waited).isLessThan(2000);
-            cluster.run(1, traffic);
+            cluster.run(1, stream::flow);
         }
-        cluster.run(laterMillis, traffic);
+        cluster.run(laterMillis, stream::flow);
         cluster.host(0).paused = true;
         long cutMillis = cluster.millis();
-        cluster.run(3000, traffic);
-        assertThat(reader.longestGapMillis(cutMillis)).isLessThan(1500);
+        cluster.run(3000, stream::flow);
+        assertThat(stream.reader.longestGapMillis(cutMillis)).isLessThan(1500);
     }
 
     /** Shard 0's reader takes items for a while, and the shard falls silent so much later. */
     private static boolean goesOnIfCut(int sharedMillis, int laterMillis) {
-        Lockstep cluster = new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
-        Service writer = cluster.open("pb");
-        Service reader = cluster.open("tc");
-        Service rival = cluster.open("ta");
-        Runnable traffic = () -> {
+        RivalledStream stream = new RivalledStream();
+        Lockstep cluster = stream.cluster;
+        cluster.run(sharedMillis, () -> {
+            stream.flow();
+            stream.rival.keepOpen(4);
+        });
+        cluster.run(laterMillis, stream::flow);
+        cluster.host(0).paused = true;
+        cluster.run(100);
+        cluster.open("pb", "new").put(item(1));
+        cluster.run(2000, () -> stream.reader.keepOpen(500));
+        return stream.reader.taken.contains(item(1));
+    }
+
+    /** Items flow from shard 1 to shard 2, and a rival on shard 0 could take them too. */
+    private static final class RivalledStream {
+        final Lockstep cluster =
+                new Lockstep("(pb, pc, ta, tc) { xrouter(pb, ta, tc) sync(pc, ta) }", "ta=0 pb=1 pc=2 tc=2");
+        final Service writer = cluster.open("pb");
+        final Service reader = cluster.open("tc");
+        final Service rival = cluster.open("ta");
+
+        RivalledStream() {
+            cluster.spread(20);
+            cluster.run(500, this::flow);
+        }
+
+        void flow() {
             reader.keepOpen(500);
             if (cluster.millis() % 2 == 0) {
                 writer.put(item(0));
             }
-        };
-        cluster.spread(20);
-        cluster.run(500, traffic);
-        cluster.run(sharedMillis, () -> {
-            traffic.run();
-            rival.keepOpen(4);
-        });
-        cluster.run(laterMillis, traffic);
-        cluster.host(0).paused = true;
-        cluster.run(100);
-        cluster.open("pb", "new").put(item(1));
-        cluster.run(2000, () -> reader.keepOpen(500));
-        return reader.taken.contains(item(1));
+        }
     }
 
     private static void silenceOncePrepared(Lockstep cluster, int coordinator) {

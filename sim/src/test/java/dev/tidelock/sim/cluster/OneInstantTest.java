@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A step across a cut takes effect at one instant: it never serves a request and misses one that was saved before it. */
@@ -24,14 +25,14 @@ class OneInstantTest {
     private static final long STALL_MILLIS = 60;
 
     @ParameterizedTest
-    @ValueSource(strings = {APART, "in=0 x=0 y=1"})
-    void aDelayedShareServesNoNewerTakeThanOneThatItsStepMissed(String placement) {
+    @CsvSource({APART + ", 10", APART + ", " + STALL_MILLIS, "in=0 x=0 y=1, " + STALL_MILLIS})
+    void aDelayedShareServesNoNewerTakeThanOneThatItsStepMissed(String placement, long stallMillis) {
         Lockstep cluster = new Lockstep(BROADCAST, placement);
         Service older = cluster.open("x");
         Service newer = cluster.open("y");
         putWhilePaused(cluster, "y");
         older.take();
-        cluster.run(STALL_MILLIS);
+        cluster.run(stallMillis);
         newer.take();
 
         resume(cluster, "y");
@@ -40,8 +41,9 @@ class OneInstantTest {
         assertThat(older.taken).containsExactly(item(1));
     }
 
-    @Test
-    void aLateDecisionBindsNoNewerTakeThanOneThatItsStepMissed() {
+    @ParameterizedTest
+    @ValueSource(longs = {10, STALL_MILLIS})
+    void aLateDecisionBindsNoNewerTakeThanOneThatItsStepMissed(long stallMillis) {
         Lockstep cluster = new Lockstep(TAPPED, TAPPED_APART);
         Service older = cluster.open("x");
         Service gone = cluster.open("out", "gone");
@@ -50,25 +52,9 @@ class OneInstantTest {
         cluster.open("y").take();
         putWhilePaused(cluster, "y");
         older.take();
-        cluster.run(STALL_MILLIS);
+        cluster.run(stallMillis);
         newer.take();
         gone.session.close();
-
-        resume(cluster, "y");
-
-        assertThat(newer.taken).containsExactly(item(1));
-        assertThat(older.taken).containsExactly(item(1));
-    }
-
-    @Test
-    void norDoesOneThatIsHardlyDelayed() {
-        Lockstep cluster = new Lockstep(BROADCAST, APART);
-        Service older = cluster.open("x");
-        Service newer = cluster.open("y");
-        putWhilePaused(cluster, "y");
-        older.take();
-        cluster.run(10);
-        newer.take();
 
         resume(cluster, "y");
 
@@ -93,26 +79,6 @@ class OneInstantTest {
 
         assertThat(merged.taken).containsExactly(item(2));
         assertThat(reader.taken).isEmpty();
-    }
-
-    @Test
-    void aQuickDecisionBindsNoNewerTakeThanOneThatItsStepMissed() {
-        Lockstep cluster = new Lockstep(TAPPED, TAPPED_APART);
-        Service older = cluster.open("x");
-        Service gone = cluster.open("out", "gone");
-        Service newer = cluster.open("out", "newer");
-        gone.take();
-        cluster.open("y").take();
-        putWhilePaused(cluster, "y");
-        older.take();
-        cluster.run(10);
-        newer.take();
-        gone.session.close();
-
-        resume(cluster, "y");
-
-        assertThat(newer.taken).containsExactly(item(1));
-        assertThat(older.taken).containsExactly(item(1));
     }
 
     @Test
