@@ -69,6 +69,7 @@ final class Samples {
                 new Effect.Generation(IN, 0, Long.MAX_VALUE, false),
                 new Effect.Tombstone(OUT, Long.MIN_VALUE, -12),
                 new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L),
+                new Effect.Credit(PUSH, 9, 2),
                 new Effect.Steps(5_000_000_000L));
     }
 

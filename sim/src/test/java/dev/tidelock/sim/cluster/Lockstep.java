@@ -278,11 +278,21 @@ final class Lockstep {
 
     /** Starts a new term on what a snapshot of the shard gives back, and returns the snapshot's size. */
     int restart(int shard) throws IOException {
+        ByteString snapshot = snapshot(shard);
+        restore(shard, snapshot);
+        return snapshot.size();
+    }
+
+    ByteString snapshot(int shard) throws IOException {
         ByteString.Output snapshot = ByteString.newOutput();
         requireNonNull(logs.get(shard)).snapshot().writeTo(snapshot);
-        logs.put(shard, CommittedState.restore(snapshot.toByteString().newInput()));
+        return snapshot.toByteString();
+    }
+
+    /** Starts a new term on that snapshot, however old it is. */
+    void restore(int shard, ByteString snapshot) throws IOException {
+        logs.put(shard, CommittedState.restore(snapshot.newInput()));
         elect(shard);
-        return snapshot.size();
     }
 
     long count(String counter) {
