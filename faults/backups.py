@@ -40,6 +40,10 @@ class BackedUp(ByHand):
         self.signal_all(number)
         require(until(lambda: all(map(self._gone, range(self.size))), 60, 0.05), "the servers did not stop")
 
+    def states(self) -> list[str]:
+        """Of the connectors."""
+        return [connector["state"] for connector in self.status().get("connectors", [])]
+
     def back_up(self, name: str) -> None:
         """Copies every folder as of one instant. The servers stand still meanwhile."""
         self.signal_all(signal.SIGSTOP)

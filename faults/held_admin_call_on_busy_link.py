@@ -6,16 +6,15 @@ A server stands still for `--stall` seconds, with a forced `undeploy` in its soc
 busy with `describe` calls. Meanwhile the caller undeploys and deploys through another server, and an item is put. The
 item must still be there. With `--control` the other calls have a connection of their own."""
 
-import json
 import os
 import signal
 import threading
 import time
-import uuid
 from contextlib import suppress
 
 import grpc  # type: ignore[import]
-from cluster import QUEUE, Cluster, Verdict, background, now, options, run, say
+from cluster import Cluster, Verdict, background, now, options, run, say
+from late_calls import Redeployed, undeploy_request
 from port_stream import connect, field
 
 
@@ -23,12 +22,8 @@ def case() -> Verdict:
     args = options(control=False, stall=0.3, seconds=60)
     lost = tried = 0
     with Cluster(heap="512m") as c:
-        c.deploy("queue", QUEUE, c.site_of(0))
-        connector = c.call("describe", {"connector": "queue"}).check().body["connector"]
-        deploy = {"name": "queue", "connector": connector, "placement": [{"nodes": "*", "site": c.servers[0].site}]}
-        undeploy = {"name": "queue", "force": True}
-        catalog = c.index(c.call("status", {}).check().body["catalog"]["leader"])
-        slow = next(server for server in (1, 2) if server != catalog)
+        queue = Redeployed(c)
+        slow = queue.bystander
         admin, other = (connect(c.servers[slow].address).unary_unary("/tidelock.v1.Admin/Call") for _ in range(2))
         admin(field(1, "status"))
         ended = threading.Event()
@@ -40,7 +35,7 @@ def case() -> Verdict:
 
         def held() -> object:
             try:
-                return admin(field(1, "undeploy") + field(2, json.dumps(undeploy)) + field(3, uuid.uuid4().hex))
+                return admin(undeploy_request())
             except grpc.RpcError as error:
                 return error.details()
 
@@ -54,9 +49,7 @@ def case() -> Verdict:
             time.sleep(0.02)
             late = background(held)
             time.sleep(args.stall / 4)
-            c.call("undeploy", undeploy).check()
-            c.call("deploy", deploy).check()
-            c.put("queue/in", f"writer{tried}", 1, "item").check()
+            queue.renew_with_item(f"writer{tried}")
             time.sleep(max(0, began + args.stall - now()))
             os.kill(c.servers[slow].pid, signal.SIGCONT)
             stall, answer = now() - began, late.result()
@@ -64,7 +57,7 @@ def case() -> Verdict:
                 say(f"after a stall of {stall:.2f} s the held call got {answer!r}, and the take {taken}")
                 lost += 1
             tried += 1
-            c.call("deploy", deploy).check()
+            queue.deploy()
         ended.set()
     return not lost, f"{lost} of {tried} items were dropped by an undeploy from before their deployment"
 

@@ -6,15 +6,13 @@ A server stands still for `--stall` seconds. A client connects, and sends a forc
 server's settings, as HTTP/2 allows. Later the caller undeploys and deploys through another server, and an item is put.
 The item must still be there. With `--control` the connection is from before the stall."""
 
-import json
 import os
 import signal
 import socket
 import time
-import uuid
 
-from cluster import QUEUE, Cluster, Verdict, now, options, run, say
-from port_stream import field
+from cluster import Cluster, Verdict, now, options, run, say
+from late_calls import Redeployed, undeploy_request
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 HEADERS = {
@@ -41,12 +39,8 @@ def case() -> Verdict:
     args = options(control=False, stall=2.0, trials=3)
     lost = 0
     with Cluster(heap="512m") as c:
-        c.deploy("queue", QUEUE, c.site_of(0))
-        connector = c.call("describe", {"connector": "queue"}).check().body["connector"]
-        deploy = {"name": "queue", "connector": connector, "placement": [{"nodes": "*", "site": c.servers[0].site}]}
-        undeploy = {"name": "queue", "force": True}
-        catalog = c.index(c.call("status", {}).check().body["catalog"]["leader"])
-        slow = c.servers[next(server for server in (1, 2) if server != catalog)]
+        queue = Redeployed(c)
+        slow = c.servers[queue.bystander]
         host, _, port = slow.address.rpartition(":")
         for trial in range(args.trials):
             early = socket.create_connection((host, int(port))) if args.control else None
@@ -55,18 +49,15 @@ def case() -> Verdict:
             began = now()
             time.sleep(0.02)
             with early or socket.create_connection((host, int(port))) as link:
-                request = field(1, "undeploy") + field(2, json.dumps(undeploy)) + field(3, uuid.uuid4().hex)
-                link.sendall(first_call(request))
+                link.sendall(first_call(undeploy_request()))
                 time.sleep(args.stall / 4)
-                c.call("undeploy", undeploy).check()
-                c.call("deploy", deploy).check()
-                c.put("queue/in", f"writer{trial}", 1, "item").check()
+                queue.renew_with_item(f"writer{trial}")
                 time.sleep(max(0, began + args.stall - now()))
                 os.kill(slow.pid, signal.SIGCONT)
                 time.sleep(3)
             say("the take got", taken := c.take("queue/out", f"reader{trial}", 1, timeoutMs=500))
             lost += not taken.ok
-            c.call("deploy", deploy).check()
+            queue.deploy()
     return not lost, f"{lost} of {args.trials} items were dropped by an undeploy from before their deployment"
 
 

@@ -5,40 +5,23 @@ another cluster, which is new and names itself.
 
 RELEASE, in the environment, is the folder of a built 0.2.0. With `--control` the other cluster is left out."""
 
-import os
-from pathlib import Path
-
 import cluster
-from cluster import QUEUE, Cluster, Verdict, options, require, run, say
+from cluster import QUEUE, Cluster, Verdict, options, run
+from stopped_takes import take_through_upgrade
+
+
+def take_at_staging() -> None:
+    cluster.PORT = str(int(cluster.PORT) and int(cluster.PORT) + 10)
+    with Cluster(1) as staging:
+        staging.deploy("q", QUEUE)
+        staging.put("q/in", "w", 1, "trial").check()
+        staging.cli("take", "q/out", "--client", "billing").check()
 
 
 def case() -> Verdict:
-    args = options(control=False)
-    new = cluster.TIDELOCK
-    os.environ["TIDELOCK_NO_BUILD"] = "1"
-    cluster.TIDELOCK = Path(os.environ["RELEASE"], "bin/tidelock")
-    with Cluster(1) as c:
-        os.environ["XDG_STATE_HOME"] = str(c.root / "state")
-        c.deploy("q", QUEUE)
-        cluster.TIDELOCK = new
-        c.cli("put", "q/in", feed="".join(f'[{number},"{"x" * 30_000}"]\n' for number in range(39))).check()
-        take = c.start("take", "q/out", "--client", "billing", "--count", 39, "--timeout", "30s")
-        assert take.stdout and take.stderr
-        written = [take.stdout.readline() for _ in range(28)]
-        c.stop(0)
-        written += take.stdout.readlines()
-        say(f"take wrote {len(written)} lines, exits with {take.wait()} and says:", said := take.stderr.read())
-        require("skips the lines" in said, "done was saved")
-        if not args.control:
-            cluster.PORT = str(int(cluster.PORT) and int(cluster.PORT) + 10)
-            with Cluster(1) as staging:
-                staging.deploy("q", QUEUE)
-                staging.put("q/in", "w", 1, "trial").check()
-                staging.cli("take", "q/out", "--client", "billing").check()
-        c.up().check()
-        again = c.cli("take", "q/out", "--client", "billing", "--follow", "--timeout", "2s").check().out
-    repeated = set(written) & set(again.splitlines(keepends=True))
-    return not repeated, f"{len(repeated)} lines were written twice"
+    if options(control=False).control:
+        return take_through_upgrade(upgraded=False)
+    return take_through_upgrade(upgraded=False, meanwhile=take_at_staging)
 
 
 if __name__ == "__main__":

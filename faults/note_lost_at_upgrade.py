@@ -4,34 +4,12 @@ written". That also holds if the outage was the servers' upgrade from 0.2.0, and
 
 RELEASE, in the environment, is the folder of a built 0.2.0. With `--control` the servers are new from the start."""
 
-import os
-from pathlib import Path
-
-import cluster
-from cluster import QUEUE, Cluster, Verdict, options, require, run, say
+from cluster import Verdict, options, run
+from stopped_takes import take_through_upgrade
 
 
 def case() -> Verdict:
-    args = options(control=False)
-    new = cluster.TIDELOCK
-    os.environ["TIDELOCK_NO_BUILD"] = "1"
-    cluster.TIDELOCK = new if args.control else Path(os.environ["RELEASE"], "bin/tidelock")
-    with Cluster(1) as c:
-        os.environ["XDG_STATE_HOME"] = str(c.root / "state")
-        c.deploy("q", QUEUE)
-        cluster.TIDELOCK = new
-        c.cli("put", "q/in", feed="".join(f'[{number},"{"x" * 30_000}"]\n' for number in range(39))).check()
-        take = c.start("take", "q/out", "--client", "billing", "--count", 39, "--timeout", "30s")
-        assert take.stdout and take.stderr
-        written = [take.stdout.readline() for _ in range(28)]
-        c.stop(0)
-        written += take.stdout.readlines()
-        say(f"take wrote {len(written)} lines, exits with {take.wait()} and says:", said := take.stderr.read())
-        require("skips the lines" in said, "done was saved")
-        c.up().check()
-        again = c.cli("take", "q/out", "--client", "billing", "--follow", "--timeout", "2s").check().out
-    repeated = set(written) & set(again.splitlines(keepends=True))
-    return not repeated, f"{len(repeated)} lines were written twice"
+    return take_through_upgrade(upgraded=options(control=False).control)
 
 
 if __name__ == "__main__":

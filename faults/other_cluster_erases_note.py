@@ -6,32 +6,16 @@ command then runs against a second cluster, as for staging, and afterwards again
 written once. `--control` leaves the run against the second cluster out."""
 
 import json
-import os
-import signal
-import time
 
 import cluster
-from cluster import QUEUE, Cluster, Verdict, options, require, run, say
+from cluster import QUEUE, Cluster, Verdict, options, require, run
+from stopped_takes import interrupt_in_outage
 
 
 def case() -> Verdict:
     args = options(control=False)
     with Cluster(heap="256m") as c:
-        os.environ["XDG_STATE_HOME"] = str(c.root / "state")
-        c.deploy("queue", QUEUE)
-        c.cli("put", "queue/in", feed="".join(f'[{number}, "{"x" * 1000}"]\n' for number in range(100))).check()
-        take = c.start("take", "queue/out", "--count", 100, "--client", "billing")
-        assert take.stdout and take.stderr
-        first = os.read(take.stdout.fileno(), 1)
-        time.sleep(3)
-        for server in range(c.size):
-            c.stop(server)
-        first += os.read(take.stdout.fileno(), 20_000)
-        time.sleep(1)
-        take.send_signal(signal.SIGINT)
-        take.wait(30)
-        lines = (first.decode() + take.stdout.read()).splitlines()
-        say(told := take.stderr.read().strip())
+        lines, told = interrupt_in_outage(c, range(c.size), "--client", "billing")
         require("skips the lines that were written" in told, "it made no note")
         c.up().check()
         again = "take", "queue/out", "--client", "billing", "--follow", "--timeout", "1s"

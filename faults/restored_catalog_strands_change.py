@@ -19,10 +19,6 @@ ITEMS = 60
 
 def case() -> Verdict:
     with BackedUp(heap="1g") as cluster:
-
-        def states() -> list[str]:
-            return [connector["state"] for connector in cluster.status().get("connectors", [])]
-
         cluster.launch_all(SEEDS)
         require(cluster.becomes_healthy(3), cluster.waits())
         cluster.deploy("q", QUEUE, cluster.site_of(0))
@@ -37,14 +33,15 @@ def case() -> Verdict:
             cluster.lose(CATALOG)
             cluster.put_back("backup", 0, CATALOG)
         cluster.launch_all(SEEDS)
-        if not until(lambda: states() == ["running"], 20):
-            say("q is", states(), "and status --check exits with", cluster.cli("status", "--check").code)
+        if not until(lambda: cluster.states() == ["running"], 20):
+            say("q is", cluster.states(), "and status --check exits with", cluster.cli("status", "--check").code)
             again = background(lambda: cluster.try_deploy("q", CHANGED, "--yes", rules=cluster.site_of(1)))
             say("undeploy:", cluster.call("undeploy", {"name": "q"}, via=1))
             say("deploy again:", again.result().text if again.done() else "still waits")
         items, last = cluster.drain("q/out", patience=3)
         got = [item[0] for item in items]
-        return got == list(range(1, ITEMS + 1)), f"{len(got)} of {ITEMS} items can be taken; q is {states()}; {last}"
+        figure = f"{len(got)} of {ITEMS} items can be taken; q is {cluster.states()}; {last}"
+        return got == list(range(1, ITEMS + 1)), figure
 
 
 run(case)

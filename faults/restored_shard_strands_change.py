@@ -16,10 +16,6 @@ OPTIONS = options(control=False)
 
 def case() -> Verdict:
     with BackedUp(heap="256m") as cluster:
-
-        def states() -> list[str]:
-            return [connector["state"] for connector in cluster.status().get("connectors", [])]
-
         cluster.launch_all(SEEDS)
         require(cluster.becomes_healthy(3), cluster.waits())
         cluster.deploy("q", QUEUE, cluster.site_of(0))
@@ -38,11 +34,11 @@ def case() -> Verdict:
         cluster.lose(folder)
         cluster.put_back("backup", 0, folder)
         cluster.launch_all(SEEDS)
-        if until(lambda: states() == ["running"], 20):
+        if until(lambda: cluster.states() == ["running"], 20):
             return True, "the queue runs"
-        say("q is", states(), "and status --check exits with", cluster.cli("status", "--check").code)
+        say("q is", cluster.states(), "and status --check exits with", cluster.cli("status", "--check").code)
         answer = cluster.call("undeploy", {"name": "q", "force": True})
-        return answer.ok, f"the queue stays {states()}, and undeploy --force answers {answer}"
+        return answer.ok, f"the queue stays {cluster.states()}, and undeploy --force answers {answer}"
 
 
 run(case)

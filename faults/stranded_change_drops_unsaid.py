@@ -20,10 +20,6 @@ ITEMS = 60
 
 def case() -> Verdict:
     with BackedUp(heap="1g") as cluster:
-
-        def states() -> list[str]:
-            return [connector["state"] for connector in cluster.status().get("connectors", [])]
-
         cluster.launch_all(SEEDS)
         require(cluster.becomes_healthy(3), cluster.waits())
         cluster.deploy("q", BODY, cluster.site_of(0))
@@ -39,10 +35,10 @@ def case() -> Verdict:
             cluster.lose(CATALOG)
             cluster.put_back("backup", 0, CATALOG)
         cluster.launch_all(SEEDS)
-        if until(lambda: states() == ["running"], 20):
+        if until(lambda: cluster.states() == ["running"], 20):
             got = [item[0] for item in cluster.drain("q/out", patience=3)[0]]
             return got == list(range(1, ITEMS + 1)), f"the change ended, and {len(got)} of {ITEMS} items can be taken"
-        say("q is", states(), "and status waits for", cluster.waits())
+        say("q is", cluster.states(), "and status waits for", cluster.waits())
         dropped = cluster.call("undeploy", {"name": "q", "force": True}).check().body["dropped"]
         cluster.deploy("q", BODY, RULES)
         left = len(cluster.drain("q/out", patience=3)[0])

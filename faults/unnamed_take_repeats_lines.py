@@ -5,32 +5,17 @@ that it prints, each item must be written once. `--control` leaves the servers u
 name."""
 
 import json
-import os
 import shlex
-import signal
-import time
 
-from cluster import QUEUE, Cluster, Verdict, options, require, run, say
+from cluster import Cluster, Verdict, options, require, run
+from stopped_takes import interrupt_in_outage
 
 
 def case() -> Verdict:
     args = options(control=False, named=False)
     with Cluster() as c:
-        os.environ["XDG_STATE_HOME"] = str(c.root / "state")
-        c.deploy("queue", QUEUE)
-        c.cli("put", "queue/in", feed="".join(f'[{number}, "{"x" * 1000}"]\n' for number in range(100))).check()
-        take = c.start("take", "queue/out", "--count", 100, *["--client", "billing"] * args.named)
-        assert take.stdout and take.stderr
-        first = os.read(take.stdout.fileno(), 1)
-        time.sleep(3)
-        for server in range(0 if args.control else c.size):
-            c.stop(server)
-        first += os.read(take.stdout.fileno(), 20_000)
-        time.sleep(1)
-        take.send_signal(signal.SIGINT)
-        take.wait(30)
-        lines = (first.decode() + take.stdout.read()).splitlines()
-        say(told := take.stderr.read().strip())
+        stopped = range(0 if args.control else c.size)
+        lines, told = interrupt_in_outage(c, stopped, *["--client", "billing"] * args.named)
         require("To get them: " in told, "it printed no command")
         c.up().check()
         words = shlex.split(told.partition("To get them: ")[2].splitlines()[0])
