@@ -144,3 +144,23 @@ Those of `StarvationTest`, `NearStepsTest` and `OrderTest` gave the same figures
 
 [The condition on a client's death](death-during-failover.md) narrows that sentence, but not what 0.2.0's documents promised together. The sentence named no time, and linked to docs/promises.md.
 That page withdrew a request on the close of a connection "to a live server", and a dead client's requests "at the latest by their timeout or lease". Both still stand.
+
+## From 31185427 to 36974966
+
+A third independent model reviewer read these, the restorations above among them, and ran the tests that are marked so. None was deleted, and none lost an assertion.
+
+| Test | Verdict |
+|---|---|
+| `DurableWaitingTest`, three returns after a freeze | Stricter. The requests come back after 1.7 s in place of 0.7, and the lossy must lose again 0.4 s later, as before. |
+| `DurableWaitingTest.aPortThatSaves…`, `PledgesTest.aLocalStep…` | Stricter. Each keeps its old case unchanged, and adds one. |
+| `OperatorTest`, `DataFolderTest` (run) | Stricter: each asserts what it used to take as given. |
+| The expected failures of `AbandonedHistoryTest`, `ClosedPortsTest` and `DeployTest` (run) | They check the same, and all four were skipped, so their bugs show. But nothing now fails when one is fixed. |
+| `DoubtTest`, `OrderTest` (run), `CallersTest`, `GenerationsTest`, `InheritanceTest`, `ReusedNamesTest` | Only new cases. |
+| The sample of format 4 (run) | Less complete: it lacked the new code for a pinned generation. It has that now. |
+| `memory_soak` | Stricter. No number of loads has less time than it had. |
+| `fast_clock_revives_abandoned_backup`, `histories.py` | As strict. Without `--one`, the same servers start with the same clocks. |
+| `restored_catalog_deletes_copies` | Stricter. Its two `fixed` rows now run different ways, with the old verdict. |
+| `near_step_starves_behind_far_ones` | The script is unchanged, but its row went from `fixed` to `open`. That is the price of [a later fix](kept-buffer-stalls-its-reader.md), and a known issue. |
+
+That reviewer then merged repeated set-up in five tests of `sim` and `cluster` and in fifteen fault scripts, with the same steps, waits and verdicts. Each passed, or failed as expected, in one run.
+Two scripts were also run against 0.2.0, and still fail there. Nobody else has read that change.
