@@ -173,7 +173,7 @@ final class Completions {
     }
 
     /** An answer, or a stage that depends on one. */
-    private abstract static class Stage<T> extends CompletableFuture<T> {
+    private abstract static class Stage<T> extends UnsharedFuture<T> {
         /** The stages of an answer whose handlers have yet to end, and the threads of the handlers that join this one. */
         private final List<Object> dependants = new ArrayList<>(0);
 
@@ -184,6 +184,13 @@ final class Completions {
             Stage<U> stage = new Later<>(answer());
             answer().adopt(stage);
             return stage;
+        }
+
+        @Override
+        void relaysTo(CompletableFuture<T> relay) {
+            if (!isDone()) {
+                change(all -> all.add(relay));
+            }
         }
 
         @Override

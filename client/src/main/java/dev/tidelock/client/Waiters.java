@@ -50,12 +50,21 @@ final class Waiters {
             if (wanted.equals(node)) {
                 return true;
             }
-            if (seen.add(node) && !(node instanceof CompletableFuture<?> later && later.isDone())) {
+            if (seen.add(node) && !(node instanceof CompletableFuture<?> later && isDone(later))) {
                 ahead.addAll(heldUpBy.apply(node));
                 follow(node, ahead);
             }
         }
         return false;
+    }
+
+    private static boolean isDone(CompletableFuture<?> future) {
+        try {
+            return future.isDone();
+        } catch (UnsupportedOperationException e) {
+            // It is from minimalCompletionStage, and has no links left once it is done.
+            return false;
+        }
     }
 
     /** The nearest futures that depend on this one. To be asked before it completes, since that undoes the links. */

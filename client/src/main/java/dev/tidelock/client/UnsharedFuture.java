@@ -1,0 +1,239 @@
+package dev.tidelock.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A future whose handlers are run by the thread that completes it, and so are over when that call returns.
+ *
+ * <p>The JDK shares them out: a thread that has waited for a future, or has run one of its {@code Async} handlers, goes on to
+ * run any that are left. Here such threads deal only with a relay, which has none.
+ */
+abstract class UnsharedFuture<T> extends CompletableFuture<T> {
+    /** Hears of a future that this one will complete, though the JDK has no link to it. */
+    abstract void relaysTo(CompletableFuture<T> relay);
+
+    @Override
+    public T join() {
+        if (!isDone()) {
+            end(new CompletableFuture<>()).join();
+        }
+        return super.join();
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+        await(Long.MAX_VALUE);
+        return super.get();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        await(unit.toNanos(timeout));
+        if (!isDone()) {
+            throw new TimeoutException();
+        }
+        return super.get();
+    }
+
+    private void await(long nanos) throws InterruptedException, ExecutionException {
+        if (!isDone()) {
+            CompletableFuture<Void> givenUp = new CompletableFuture<>();
+            try {
+                end(givenUp).get(nanos, TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                // The caller looks at this future itself.
+            } finally {
+                givenUp.complete(null);
+            }
+        }
+    }
+
+    /** Of all ways to attach a relay, only {@code anyOf} runs no handler if this future completes meanwhile. */
+    private CompletableFuture<Boolean> end(CompletableFuture<Void> givenUp) {
+        return anyOf(this, givenUp).handle((value, error) -> true);
+    }
+
+    /** One for each handler, so that the completing thread also hands each to its executor. */
+    private CompletableFuture<T> relay() {
+        CompletableFuture<T> relay = new CompletableFuture<>() {
+            @Override
+            public <U> CompletableFuture<U> newIncompleteFuture() {
+                return UnsharedFuture.this.newIncompleteFuture();
+            }
+        };
+        relaysTo(relay);
+        var unused = whenComplete((value, error) -> {
+            if (error == null) {
+                relay.complete(value);
+            } else {
+                relay.completeExceptionally(error);
+            }
+        });
+        return relay;
+    }
+
+    private static <U> CompletionStage<U> relayOf(CompletionStage<U> stage) {
+        return stage instanceof UnsharedFuture<U> unshared ? unshared.relay() : stage;
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> action) {
+        return relay().thenApplyAsync(action);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> action, Executor executor) {
+        return relay().thenApplyAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
+        return relay().thenAcceptAsync(action);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
+        return relay().thenAcceptAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action) {
+        return relay().thenRunAsync(action);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action, Executor executor) {
+        return relay().thenRunAsync(action, executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> action) {
+        return relay().thenComposeAsync(action);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(
+            Function<? super T, ? extends CompletionStage<U>> action, Executor executor) {
+        return relay().thenComposeAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
+        return relay().whenCompleteAsync(action);
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+        return relay().whenCompleteAsync(action, executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action) {
+        return relay().handleAsync(action);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(
+            BiFunction<? super T, Throwable, ? extends U> action, Executor executor) {
+        return relay().handleAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action) {
+        return relay().exceptionallyAsync(action);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action, Executor executor) {
+        return relay().exceptionallyAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action) {
+        return relay().exceptionallyComposeAsync(action);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(
+            Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
+        return relay().exceptionallyComposeAsync(action, executor);
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+        return relay().thenCombineAsync(relayOf(other), action);
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other,
+            BiFunction<? super T, ? super U, ? extends V> action,
+            Executor executor) {
+        return relay().thenCombineAsync(relayOf(other), action, executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+        return relay().thenAcceptBothAsync(relayOf(other), action);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action, Executor executor) {
+        return relay().thenAcceptBothAsync(relayOf(other), action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
+        return relay().runAfterBothAsync(relayOf(other), action);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+        return relay().runAfterBothAsync(relayOf(other), action, executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> action) {
+        return relay().applyToEitherAsync(relayOf(other), action);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
+        return relay().applyToEitherAsync(relayOf(other), action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
+        return relay().acceptEitherAsync(relayOf(other), action);
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEitherAsync(
+            CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+        return relay().acceptEitherAsync(relayOf(other), action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+        return relay().runAfterEitherAsync(relayOf(other), action);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+        return relay().runAfterEitherAsync(relayOf(other), action, executor);
+    }
+}
