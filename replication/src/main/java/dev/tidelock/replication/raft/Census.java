@@ -23,7 +23,7 @@ final class Census {
     private final List<String> expected;
     private final boolean forced;
     private final Map<String, Answer> answers = new HashMap<>();
-    private final SortedSet<String> dated = new TreeSet<>();
+    private final Set<String> dated = new TreeSet<>();
     private final Set<String> absent = new HashSet<>();
 
     /**
@@ -133,7 +133,9 @@ final class Census {
      */
     Optional<String> wentOnDated(RaftLog own) {
         boolean undated = own.last().index() > 0 && !Terms.isDated(own.last().term());
-        return undated && newest().members().isQuorum(dated::contains) ? Optional.of(dated.first()) : Optional.empty();
+        return undated && newest().members().isQuorum(dated::contains)
+                ? dated.stream().findFirst()
+                : Optional.empty();
     }
 
     /** The servers whose answers are still needed. */
