@@ -29,7 +29,8 @@ final class Inbox {
         JOBS
     }
 
-    private record Task(long bytes, @Nullable Object source, Consumer<Engine> work) {}
+    /** It is {@code queued} if its source had a backlog when it came. */
+    private record Task(long bytes, @Nullable Object source, boolean queued, Consumer<Engine> work) {}
 
     private record Waiter(String connector, Runnable action) {}
 
@@ -39,6 +40,10 @@ final class Inbox {
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong frameBytes = new AtomicLong();
     private final AtomicLong backlogBytes = new AtomicLong();
+
+    /** Of the arrivals that are queued. */
+    private final AtomicLong queuedBytes = new AtomicLong();
+
     private volatile boolean closed;
 
     void add(int size, Consumer<Engine> work) {
@@ -59,7 +64,10 @@ final class Inbox {
     }
 
     private void add(@Nullable Object source, int size, Consumer<Engine> work) {
-        Task task = new Task((long) size + TASK_OVERHEAD_BYTES, source, work);
+        Task task = new Task((long) size + TASK_OVERHEAD_BYTES, source, source != null && backlog.has(source), work);
+        if (task.queued()) {
+            queuedBytes.addAndGet(task.bytes());
+        }
         bytes.addAndGet(task.bytes());
         arrivals.add(task);
     }
@@ -105,11 +113,11 @@ final class Inbox {
         // Tasks that arrive meanwhile wait for the next batch, or a steady stream would put off the turn.
         long dueBytes = bytes.get();
         boolean inOrder = backlog.isEmpty() && dueBytes <= BATCH_BYTES;
-        for (Task task; !inOrder && backlogBytes.get() < dueBytes && (task = arrivals.poll()) != null; ) {
+        for (Task task; !inOrder && backlogBytes.get() < dueBytes && (task = nextArrival()) != null; ) {
             backlog.add(task.source(), task.bytes(), task);
             backlogBytes.addAndGet(task.bytes());
         }
-        Supplier<@Nullable Task> tasks = inOrder ? arrivals::poll : backlog::poll;
+        Supplier<@Nullable Task> tasks = inOrder ? this::nextArrival : backlog::poll;
         int count = 0;
         long taken = 0;
         for (Task task; taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
@@ -135,9 +143,17 @@ final class Inbox {
         offerRoom();
     }
 
-    /** Others' backlog does not hold a connector back, as long as what arrives is no more than a batch takes away. */
+    private @Nullable Task nextArrival() {
+        Task task = arrivals.poll();
+        if (task != null && task.queued()) {
+            queuedBytes.addAndGet(-task.bytes());
+        }
+        return task;
+    }
+
+    /** Others' backlog does not hold a connector back, as long as those without one send no more than a batch takes away. */
     private boolean isSpared(String connector) {
-        return bytes.get() - backlogBytes.get() < BATCH_BYTES && !backlog.has(connector);
+        return bytes.get() - backlogBytes.get() - queuedBytes.get() < BATCH_BYTES && !backlog.has(connector);
     }
 
     private void offerRoom() {

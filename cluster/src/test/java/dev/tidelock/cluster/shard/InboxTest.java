@@ -53,6 +53,18 @@ class InboxTest {
     }
 
     @Test
+    void aFloodThatIsStillArrivingHoldsBackNoOtherConnector() {
+        IntStream.range(0, 8).forEach(_ -> inbox.addRequest("busy", 4 << 20, _ -> {}));
+        inbox.runBatch(engine);
+        inbox.addRequest("busy", 4 << 20, _ -> {});
+        assertThat(inbox.full("busy")).isTrue();
+        assertThat(inbox.behind("quiet") || inbox.full("quiet")).isFalse();
+
+        inbox.addRequest("another", 4 << 20, _ -> {});
+        assertThat(inbox.full("another")).isTrue();
+    }
+
+    @Test
     void aBacklogKeepsEachConnectorsOrderAndAnOrderFollowsAllBeforeIt() {
         inbox.addRequest("busy", 4 << 20, note("first"));
         inbox.addRequest("busy", 4 << 20, note("second"));

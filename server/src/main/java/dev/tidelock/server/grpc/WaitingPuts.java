@@ -65,14 +65,18 @@ final class WaitingPuts {
         for (Completed run : response.getCompletedList()) {
             releaseUpTo(run.getFirstSeq() + run.getStepsCount() - 1);
         }
+        long lastRefused = 0;
         for (NotCompleted answer : response.getNotCompletedList()) {
             if (answer.hasRefused()) {
-                releaseUpTo(answer.getSeq());
+                lastRefused = Math.max(lastRefused, answer.getSeq());
             } else {
                 unanswered.remove(Range.closedOpen(answer.getSeq(), answer.getSeq() + 1));
                 Long released = bytesByLastSeq.remove(answer.getSeq());
                 change(released == null ? 0 : -released);
             }
+        }
+        if (lastRefused > 0) {
+            releaseUpTo(lastRefused);
         }
     }
 
