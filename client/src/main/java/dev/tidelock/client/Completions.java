@@ -108,10 +108,23 @@ final class Completions {
         Answer awaited = takeAwaited();
         watching.set(false);
         watch(awaited == null ? Math.min(2 * afterMillis, RAREST_LOOK_MILLIS) : FIRST_LOOK_MILLIS);
-        while (awaited != null) {
+        tellAwaited(awaited);
+    }
+
+    private void tellAwaited(@Nullable Answer first) {
+        for (Answer awaited = first; awaited != null; awaited = takeAwaited()) {
             awaited.tellNow();
-            awaited = takeAwaited();
         }
+    }
+
+    /** As {@link #takeAwaited}, for a wait that is known. While a later handler runs, it is left to the search. */
+    private synchronized boolean take(Answer answer, Thread waiter) {
+        if (!waiter.equals(handlers.peekLast())) {
+            return false;
+        }
+        due.remove(answer);
+        handlers.add(Thread.currentThread());
+        return true;
     }
 
     /** The caller counts as a handler from now on, so that those out of turn still run one at a time. */
@@ -230,7 +243,7 @@ final class Completions {
                 told.joinsStage = true;
                 change(all -> all.add(thread));
                 if (told.session().equals(answer().session())) {
-                    answer().hurry(() -> dependants().contains(thread));
+                    answer().hurry(thread, () -> dependants().contains(thread));
                 }
             }
         }
@@ -301,12 +314,12 @@ final class Completions {
         }
 
         /** A wait may have timed out by the time that the answer comes. */
-        void hurry(BooleanSupplier stillAwaited) {
+        void hurry(Thread waiter, BooleanSupplier stillAwaited) {
             if (!isDone()) {
                 var unused = source.whenCompleteAsync(
                         (outcome, error) -> {
-                            if (stillAwaited.getAsBoolean()) {
-                                tell(outcome, error);
+                            if (stillAwaited.getAsBoolean() && take(this, waiter)) {
+                                tellAwaited(this);
                             }
                         },
                         Futures.POOL);

@@ -118,18 +118,10 @@ public final class Tidelock implements AutoCloseable {
         }
     }
 
-    /** A session whose future ends without it, as by a timeout, is closed. */
     private <T> CompletableFuture<T> openAsync(
             String port, SessionOptions options, boolean puts, Function<Session, T> wrap) {
         Session session = newSession(port, options, puts);
-        CompletableFuture<T> opening = session.open(sessions).thenApply(wrap);
-        CompletableFuture<T> handed = Futures.offLoop(opening, Futures.POOL);
-        var unused = handed.whenComplete((result, error) -> {
-            if (result == null || opening.isCompletedExceptionally() || !result.equals(opening.getNow(null))) {
-                var unusedToo = session.close();
-            }
-        });
-        return handed;
+        return Opening.of(session, session.open(sessions).thenApply(wrap));
     }
 
     private Session newSession(String port, SessionOptions options, boolean puts) {

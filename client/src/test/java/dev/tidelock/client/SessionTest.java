@@ -196,6 +196,19 @@ class SessionTest extends ClientFixture {
     }
 
     @Test
+    void itIsCalledOffBeforeItsHandlersRun() {
+        cluster.disconnect("queue/out");
+        var opening = connection.readerAsync("queue/out", SessionOptions.named("late"));
+        var sessionsLeft = opening.handle(
+                (reader, error) -> CompletableFuture.supplyAsync(connection::sessionCount, connection.executor())
+                        .join());
+
+        opening.completeExceptionally(new TimeoutException());
+
+        assertThat(sessionsLeft.join()).isZero();
+    }
+
+    @Test
     void theNetworkThreadRefusesToBlock() {
         PortWriter writer = connection.writer("queue/in");
 

@@ -57,6 +57,26 @@ class UnsharedFutureTest extends ClientFixture {
     }
 
     @Test
+    void alsoIfAHandlerJoinsThemOneAfterAnother() {
+        List<Long> handled = new CopyOnWriteArrayList<>();
+        List<CompletableFuture<Outcome>> takes = new ArrayList<>();
+        List<CompletableFuture<Void>> stages = new ArrayList<>();
+        stages.add(reader.takeAsync().thenRun(() -> takes.forEach(CompletableFuture::join)));
+        for (int count = 1; count < TAKES; count++) {
+            takes.add(reader.takeAsync());
+            stages.add(takes.get(count - 1).thenAccept(taken -> {
+                pause(taken.seq() % 2 * 20);
+                handled.add(taken.seq());
+            }));
+        }
+
+        assertAllComplete(putAll(writer, items(0, TAKES)));
+        stages.forEach(CompletableFuture::join);
+
+        assertThat(handled).isEqualTo(LongStream.rangeClosed(2, TAKES).boxed().toList());
+    }
+
+    @Test
     void waitsThatTimeOutLeaveNothingBehind() {
         CompletableFuture<Outcome> take = reader.takeAsync();
 
