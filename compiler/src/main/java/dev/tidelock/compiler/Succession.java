@@ -225,7 +225,7 @@ public final class Succession {
             return "the way from it changes, and so does the way to the partners that its items wait for";
         }
         if (profile.course().isShortOf(heir.course()) && profile.course().isEasedIn(heir.course())) {
-            return "an expression behind it goes or changes, and its items have not met a new expression beside the way to it";
+            return "an expression behind it goes, moves or changes, and its items have not met a new expression beside the way to it";
         }
         if (old.bypasses(profile, heir)) {
             return "would gain a reader that may have had the same items already";

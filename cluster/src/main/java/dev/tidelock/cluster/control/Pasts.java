@@ -53,11 +53,11 @@ final class Pasts {
                             match.before(),
                             "change the way to it first, put another value in its place, and then change the way from it");
         }
-        if (match.objection() != null || match.sameWayOut()) {
+        boolean slips = match.easierWayOut() && metFewer.contains(match.before());
+        if (match.objection() != null || (match.sameWayOut() && !slips)) {
             return match.objection();
         }
-        boolean came =
-                cameOtherwise.contains(match.before()) || (match.easierWayOut() && metFewer.contains(match.before()));
+        boolean came = cameOtherwise.contains(match.before()) || slips;
         boolean returns = wentElsewhere.contains(match.before()) && feedingFormerReaders.contains(match.heir());
         if (match.sameTotal() && match.newPort() && (came || !match.sameWayIn()) && mayContainItems(match.before())) {
             return "would give a new port a total that may contain items from before a change of the way to it"

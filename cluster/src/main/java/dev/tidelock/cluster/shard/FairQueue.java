@@ -20,6 +20,7 @@ final class FairQueue<T> {
     private final Map<Object, Place<T>> lastPlaces = new ConcurrentHashMap<>();
     private volatile @Nullable Object serving;
     private long servedBytes;
+    private int mostSources = 1;
     private long lastEnd;
     private long added;
 
@@ -32,6 +33,7 @@ final class FairQueue<T> {
         places.add(place);
         if (source != null) {
             lastPlaces.put(source, place);
+            mostSources = Math.max(mostSources, lastPlaces.size());
         }
     }
 
@@ -41,12 +43,26 @@ final class FairQueue<T> {
         if (first == null) {
             return null;
         }
-        servedBytes = places.isEmpty() ? lastEnd : Math.max(servedBytes, first.start());
+        advance(first);
         serving = first.source();
         if (first.source() != null) {
             lastPlaces.computeIfPresent(first.source(), (_, last) -> last.number() == first.number() ? null : last);
         }
         return first.element();
+    }
+
+    /**
+     * Each source of this backlog is owed its share of what is served. Otherwise those that queue one element at a time would
+     * all start at the same count for ever, and always end before a larger element.
+     */
+    private void advance(Place<T> served) {
+        if (places.isEmpty()) {
+            servedBytes = Math.max(servedBytes, lastEnd);
+            mostSources = 1;
+        } else {
+            long share = served.source() == null ? 0 : Math.ceilDiv(served.end() - served.start(), mostSources);
+            servedBytes = Math.max(servedBytes + share, served.start());
+        }
     }
 
     /** Until this or the next poll, the element that was polled last counts as if it were still here. */

@@ -280,6 +280,21 @@ class InheritanceTest {
     }
 
     @Test
+    void anExpressionThatMovesBehindASecondBufferNoLongerStopsTheItems() {
+        String row = "main(in, out, a%s) { sync(in, x) fifo<9>(x, y) sync(y, out) %s }";
+        String tonnes = "transformer<\"value.tonnes\">";
+        String beside = tonnes + "(x, u) fifo<9>(u, b) ";
+        Definition before = Bequest.define(row.formatted("", tonnes + "(y, a)"));
+        Definition both = Bequest.define(row.formatted(", b", beside + tonnes + "(y, a)"));
+        Definition moved = Bequest.define(row.formatted(", b", beside + "fifo<9>(y, z) " + tonnes + "(z, a)"));
+        Bequest first = new Bequest(before, atX("1"), both);
+
+        assertRefused(first.then(atX("1"), moved), "from before a change");
+        assertRefused(new Bequest(before, atX("1"), moved), "new expression beside");
+        assertThat(new Bequest(both, atX("1"), moved).places()).hasSize(1);
+    }
+
+    @Test
     void oneThatIsBothBesideAndBehindABufferMayBeEdited() {
         String row = "main(in, out) { xrouter(in, x, y) fifo<9>(x, y) transformer<\"value * %d\">(y, out) }";
 
