@@ -15,7 +15,7 @@ One second was too short. Beside a silent server, a library that has searched fo
 
 **Set aside.** Saving the requests in the frozen part: they would come after its contents have been handed on. Waiting for the very clients that were turned away: an idle session is turned away too and never asks, and the new part may be on another shard.
 
-**Open.** The 2 s are only in the leader's memory, so a failover ends them, as a third tester showed (`faults/failover_ends_return_time.py`, expected to fail). No fix has been tried. It needs the wait in the log.
+At first [a failover ended the 2 s](failover-ends-return-time.md), and [`why` misnamed them](why-blames-undecided-step.md).
 
 **What is left out.** A client that needs over 2 s to come back is treated as one whose request is still on its way.
 

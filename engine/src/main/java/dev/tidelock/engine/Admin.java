@@ -46,9 +46,10 @@ public interface Admin {
 
     /**
      * Tells a frozen part that clients were turned away while it or its predecessor stood still. For {@link #RETURN_TIME} its
-     * ports that save requests only collect them, and their withdrawals. To be called as it is let run.
+     * ports that save requests only collect them, and their withdrawals. To be called as it is let run. A failover or
+     * a move in that time starts it afresh.
      *
-     * @return whether it has any such port
+     * @return whether its ports only collect, which a part that runs already tells too
      */
     boolean awaitReturns(long deployment);
 

@@ -44,6 +44,7 @@ final class Rollout {
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
     private static final Duration DRAIN_POLL = Duration.ofMillis(10);
+    private static final Duration RETURN_POLL = Duration.ofMillis(100);
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
     private static final int CAUSES_SHOWN = 5;
 
@@ -170,8 +171,8 @@ final class Rollout {
 
     /** The change is over only when every step that the connector allows can fire again. */
     private void reopen(Layout layout, Method<Orders.Target, Boolean> method) {
-        if (order(layout, method).contains(true)) {
-            Waiting.sleep(Admin.RETURN_TIME);
+        for (Duration pause = Admin.RETURN_TIME; order(layout, method).contains(true); pause = RETURN_POLL) {
+            Waiting.sleep(pause);
         }
     }
 

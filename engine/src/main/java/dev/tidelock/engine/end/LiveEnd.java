@@ -101,6 +101,11 @@ public abstract class LiveEnd {
         return false;
     }
 
+    /** Whether it is blocked since it {@linkplain dev.tidelock.engine.Admin#awaitReturns only collects requests}. */
+    public boolean awaitsReturns() {
+        return false;
+    }
+
     /** Whether the end's state may serve as a reason for whichever chain is admitted. */
     public abstract boolean isCertain();
 

@@ -32,7 +32,6 @@ public final class PortEnd extends OwnEnd {
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
     private int lanesAside;
-    private int awaitedReturns;
     private boolean savesForSuccessor;
     private long lingersUntilNanos = Long.MIN_VALUE;
 
@@ -74,13 +73,9 @@ public final class PortEnd extends OwnEnd {
         return savingPorts.contains(definition);
     }
 
-    /** See {@link Admin#awaitReturns}. */
-    public void awaitReturns() {
-        awaitedReturns++;
-        region.context.timers.after(Admin.RETURN_TIME.toNanos(), () -> {
-            awaitedReturns--;
-            changed();
-        });
+    @Override
+    public boolean awaitsReturns() {
+        return region.part.store.awaitsReturns() && canBeReason();
     }
 
     /** See {@link Admin#saveRequestsAt}. */
@@ -138,7 +133,7 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public boolean isBlocked() {
-        return recovering || awaitedReturns > 0 || super.isBlocked();
+        return recovering || awaitsReturns() || super.isBlocked();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
@@ -19,6 +20,7 @@ import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -50,6 +52,7 @@ final class AssembledPart {
     private final List<OwnEnd> ends = new ArrayList<>();
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
     private final Buffers buffers;
+    private Timers.@Nullable Timer returnTime;
 
     AssembledPart(LivePart live, Quarters quarters) {
         this.live = live;
@@ -74,6 +77,9 @@ final class AssembledPart {
         store.commits().forEach(commit -> region(commit.round().region()).commit.recover(commit));
         if (live.isRunning()) {
             forEachClient(ClientLane::start);
+        }
+        if (store.awaitsReturns()) {
+            startReturnTime();
         }
         live.noteActivity();
     }
@@ -131,11 +137,27 @@ final class AssembledPart {
     }
 
     boolean awaitReturns() {
-        List<PortEnd> reasons = store.stage() == Stage.FROZEN && live.isAlive()
-                ? ports.values().stream().filter(PortEnd::canBeReason).toList()
-                : List.of();
-        reasons.forEach(PortEnd::awaitReturns);
-        return !reasons.isEmpty();
+        if (store.stage() == Stage.FROZEN
+                && live.isAlive()
+                && ports.values().stream().anyMatch(PortEnd::canBeReason)) {
+            live.write(new Effect.Returns(true));
+            startReturnTime();
+        }
+        return returnTime != null;
+    }
+
+    /** Each leader gives the whole time, since what its predecessor collected may not have been saved. */
+    private void startReturnTime() {
+        if (returnTime != null) {
+            returnTime.cancel();
+        }
+        returnTime = live.context.timers.after(Admin.RETURN_TIME.toNanos(), () -> {
+            returnTime = null;
+            if (live.isAlive()) {
+                live.write(new Effect.Returns(false));
+                ports.values().forEach(LiveEnd::changed);
+            }
+        });
     }
 
     void searchAgain() {

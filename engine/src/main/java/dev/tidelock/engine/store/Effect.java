@@ -60,6 +60,9 @@ public sealed interface Effect {
     /** The part has decided so many steps in all, on this shard and those that it has moved from. */
     record Steps(long count) implements Effect {}
 
+    /** Whether the part has yet to give {@linkplain dev.tidelock.engine.Admin#awaitReturns its clients their time}. */
+    record Returns(boolean awaited) implements Effect {}
+
     record AddClient(int end, int lane, String name, long done) implements Effect {}
 
     record ForgetClient(int end, int lane) implements Effect {}

@@ -50,6 +50,7 @@ public final class Format {
     static final int BUNDLE = 29;
     static final int PINNED_GENERATION = 30;
     static final int CREDIT = 31;
+    static final int RETURNS = 32;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

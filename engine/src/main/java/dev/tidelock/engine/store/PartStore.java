@@ -34,6 +34,7 @@ public final class PartStore {
     private final Sharing sharing = new Sharing();
     private Stage stage = Stage.RUNNING;
     private long steps;
+    private boolean awaitsReturns;
 
     private record Coordinator(int region, int shard) {
         static Coordinator of(RoundId round) {
@@ -64,6 +65,10 @@ public final class PartStore {
 
     public long steps() {
         return steps;
+    }
+
+    public boolean awaitsReturns() {
+        return awaitsReturns;
     }
 
     /** Of the connector's parts that have moved or may. */
@@ -125,6 +130,7 @@ public final class PartStore {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
             case Effect.Steps counted -> steps = counted.count();
+            case Effect.Returns returns -> awaitsReturns = returns.awaited();
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
             case Effect.Bundle bundle ->
                 ends.get(bundle.end()).ledger(bundle.lane()).bundle(bundle);
@@ -195,6 +201,9 @@ public final class PartStore {
         Consumer<Effect> out = runs.get();
         if (steps > 0) {
             out.accept(new Effect.Steps(steps));
+        }
+        if (awaitsReturns) {
+            out.accept(new Effect.Returns(true));
         }
         orphans.forEach(out);
         prepared().forEach(out);

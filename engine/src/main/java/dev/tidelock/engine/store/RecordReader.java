@@ -79,6 +79,7 @@ public final class RecordReader {
             case Format.USE -> use();
             case Format.SELECT -> new Effect.Select(number());
             case Format.STEPS -> new Effect.Steps(number());
+            case Format.RETURNS -> new Effect.Returns(small() != 0);
             case Format.DONE -> new Effect.Done(end(), small(), number());
             case Format.AWAIT ->
                 new Effect.Await(end(), small(), number(), number(), new Effect.Terms(number(), number(), value()));

@@ -57,6 +57,7 @@ public final class RecordWriter {
                     || effect instanceof Effect.Since
                     || effect instanceof Effect.Bundle
                     || effect instanceof Effect.Credit
+                    || effect instanceof Effect.Returns
                     || effect instanceof Effect.Steps) {
                 version = Format.GENERATIONS_VERSION;
             }
@@ -99,6 +100,7 @@ public final class RecordWriter {
                 number(Format.STEPS);
                 number(steps.count());
             }
+            case Effect.Returns returns -> numbers(Format.RETURNS, returns.awaited() ? 1 : 0);
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
             case Effect.Await await -> {
                 numbers(Format.AWAIT, await.end(), await.lane(), await.firstSeq(), await.lastSeq());

@@ -5,8 +5,13 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -332,6 +337,64 @@ class DurableWaitingTest {
         reader.session.take(2, NO_TIMEOUT);
         cluster.run(20);
         assertThat(reader.taken).as("once that time is over, the lossy loses").hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"failover", "restart", "move"})
+    void itHasThatTimeAgainUnderANewLeader(String event) throws IOException {
+        cluster = new Lockstep(TAP, "in=0 out=0");
+        reopen(0);
+        cluster.run(1500);
+        switch (event) {
+            case "failover" -> cluster.elect(0);
+            case "restart" -> cluster.restart(0);
+            default -> {
+                cluster.addShard(1);
+                cluster.move(1, _ -> {});
+                cluster.run(100);
+                cluster.movePorts(1);
+            }
+        }
+        Service writer = cluster.open("in", "writer");
+        writer.put(item(1));
+        cluster.run(1700);
+        assertThat(cluster.hostOf("in").engine.admin().awaitReturns(1)).isTrue();
+
+        Service reader = takeOne(NO_TIMEOUT);
+        cluster.run(400);
+
+        assertThat(reader.taken).containsExactly(item(1));
+        assertThat(cluster.hostOf("in").engine.admin().awaitReturns(1)).isFalse();
+    }
+
+    @Test
+    void butNotOnceItIsOver() {
+        cluster = new Lockstep(TAP, "in=0 out=0");
+        reopen(0);
+        cluster.run(2100);
+        cluster.elect(0);
+        Service writer = cluster.open("in", "writer");
+
+        writer.put(item(1));
+
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 out=0", "in=0 out=1"})
+    void whyNamesThatTimeAndNoUndecidedStep(String placement) {
+        cluster = new Lockstep(TAP, placement);
+        reopen(cluster.shardOf("out"));
+        cluster.open("in").put(item(1));
+        cluster.run(500);
+        List<Explanation> answers = new ArrayList<>();
+
+        cluster.host(0).engine.admin().why(1, 0, cluster.shardOf("in"), End.Kind.PUT, "in", answers::add);
+        cluster.run(5);
+
+        assertThat(answers.getFirst().causes())
+                .isNotEmpty()
+                .allMatch(cause -> cause.name().startsWith("out only collects requests"));
     }
 
     @Test

@@ -27,6 +27,7 @@ import java.util.function.UnaryOperator;
 /** Real engines for scripted tests. A frame and a commit each take one tick of a millisecond, and nothing is random. */
 final class Lockstep {
     private final Plan plan;
+    private final Map<String, Integer> portShards;
     private final Map<Integer, ShardState> logs = new TreeMap<>();
     /** The engines to which frames and clients go. */
     private final Map<Integer, Host> hosts = new TreeMap<>();
@@ -167,6 +168,7 @@ final class Lockstep {
 
     private Lockstep(Plan plan, UnaryOperator<Part> asStored) {
         this.plan = plan;
+        this.portShards = new TreeMap<>(plan.portShards());
         for (Part part : plan.parts()) {
             logs.put(part.shard(), CommittedState.empty(part.shard()));
             elect(part.shard());
@@ -205,6 +207,11 @@ final class Lockstep {
         host(part.shard()).engine.admin().mover().send(part.deployment(), target, arrived);
     }
 
+    /** Has clients go to that shard from now on. */
+    void movePorts(int target) {
+        portShards.replaceAll((_, _) -> target);
+    }
+
     /** Puts all shards so far apart, and lets what is on its way arrive. */
     void spread(int roundTripMillis) {
         hosts.values().forEach(host -> host.distance = roundTripMillis / 2);
@@ -222,7 +229,7 @@ final class Lockstep {
     }
 
     int shardOf(String port) {
-        return requireNonNull(plan.portShards().get(port));
+        return requireNonNull(portShards.get(port));
     }
 
     /** Starts a new term. The old leader stands still, and can never commit again. */
