@@ -8,7 +8,26 @@ With 300 ms between all sites, 12 of 46 such takes first heard `unknown`.
 **Cause.** A request that stayed was as free as any other. The last call could join it to a later partner. So could the planner, once an overdue round had let go of it, and so could a higher fragment.
 And the stay's length took no account of the commit that follows it.
 
-**Still open. An attempt that was left out.** Each lane knew when its first entry came. The planner and the last call refused a request that had stayed, rather than join it to a latecomer.
-A share said how long its partners had waited, and a stay lasted at most 650 ms less two commits. The script then showed 0 of 10, and scripted tests of all three ways passed.
-But `last_call_passes_older_writer --way far` showed one or two passes in each of three runs on overloaded cores. There was no time to tell the load from the change, nor to finish `SimulationTest`.
-The attempt also took a buffer's later item for being in time, if the buffer had not been empty since the timeout.
+**Fix.** A lane knows since when it has had something free, and a request knows when its timeout passed. Once it has been left waiting beyond that, it joins no step with a later partner.
+
+| Who finds the step | What happens |
+|---|---|
+| The planner | It refuses the request, and plans again. |
+| The last call | It finds nothing, and the request is refused. |
+| A higher fragment | Its share says how long the partners had waited. If they may have come late, the share is refused and the request gets its last call. |
+
+That also holds for a request that lingers, and for one that a short round lets go, which 0.2.0 could give to a later partner too. The promise no longer lets a timeout run longer.
+A later partner alone does not end a stay, or near writers would starve the far one again. The stay is as long as before.
+
+**Tests.** `LatePartnersTest`: `aTakeThatStaysInVainGetsNoLaterItem`, `aHigherFragmentBringsItNoLaterItem` and `aPutWhoseRoundFallsShortGoesToNoLaterReader` fail without the fix. The script went from 11 of 11 to 0 of 10,
+and `last_call_passes_older_writer --way far` passed in three runs of three.
+
+**Cost.** The servers share no clock, so a far partner that came less than a trip before the timeout counts as late, as it did in 0.2.0. A share is a few bytes longer for each request with a timeout.
+
+**What is left out.**
+- An end is in time if its lane has not been empty since the timeout, so the request may get a later item of a writer or buffer that had an earlier one for it. A cell has no lane, and is never late.
+- As in 0.2.0, a request behind an unsettled one of its own client cannot be refused yet, and may be served for 300 ms more.
+- After a stay in vain, a refusal whose commit takes over 300 ms is first heard as `unknown`, as is any outcome that is not saved 750 ms after the timeout.
+
+**A failed attempt.** It barred later partners too, and also cut the stay to 650 ms less two commits. `last_call_passes_older_writer --way far` then showed one or two passes in each of three runs on overloaded cores.
+The shorter stay is the likely cause, though that was not shown.

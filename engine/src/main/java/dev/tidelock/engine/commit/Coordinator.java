@@ -147,7 +147,7 @@ public final class Coordinator {
             }
         }
         precedence.noteStep(round, holds);
-        round.add(holds);
+        round.add(holds, context.ticket());
         round.mayRelyOnAbsence |= mayRelyOnAbsence;
         looks.stepAdded(round, mayRelyOnAbsence, hasOptions);
         bytesInFlight += round.bytes;

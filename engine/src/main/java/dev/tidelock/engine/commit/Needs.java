@@ -3,6 +3,7 @@ package dev.tidelock.engine.commit;
 import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
@@ -39,6 +40,11 @@ final class Needs {
     Hold meet(Messages.Need need) {
         OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());
         Hold hold = end.admits(chain) && followsLastHolder(end, need) ? hold(end, need) : null;
+        Overdue overdue = hold == null ? null : overdueIn(hold, need);
+        if (overdue != null) {
+            overdue.endStay();
+            hold = null;
+        }
         if (hold == null) {
             end.needRefused();
             end.contentUnreported = true;
@@ -50,6 +56,13 @@ final class Needs {
     /** The coordinator must know whom the round follows, or it would not void it if that one fails. */
     private boolean followsLastHolder(OwnEnd end, Messages.Need need) {
         return !end.isHeld() || end.lastRound == round.number() || end.lastRound == need.getAfter();
+    }
+
+    /** The share's time on its way is not known, so its partners are taken to have come that much later. */
+    private @Nullable Overdue overdueIn(Hold hold, Messages.Need need) {
+        return hold.lane() == null || !need.hasPartnersWaitedNanos()
+                ? null
+                : hold.end().overdueFor(hold.lane(), region.context.ticket() - need.getPartnersWaitedNanos());
     }
 
     private @Nullable Hold hold(OwnEnd end, Messages.Need need) {

@@ -4,6 +4,7 @@ import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Partners;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
@@ -176,16 +177,27 @@ public final class Round {
     }
 
     /** A step is judged on the state before it, and may both use an end and rely on it. */
-    void add(List<Hold> step) {
-        step.forEach(this::add);
+    void add(List<Hold> step, long nowTicket) {
+        Partners partners = new Partners();
+        for (Hold hold : step) {
+            if (hold.role() != Hold.Role.REASON) {
+                partners.add(
+                        hold.end(), hold.role() == Hold.Role.ROOM ? hold.end().first() : hold.lane(), hold.optional());
+            }
+        }
+        step.forEach(hold -> add(hold, partners.since(hold.end()), nowTicket));
         step.forEach(hold -> hold.end().acquire(hold, Chain.of(id), id.number()));
     }
 
-    private void add(Hold hold) {
+    private void add(Hold hold, long partnersTicket, long nowTicket) {
         LiveEnd end = hold.end();
         if (!end.piece.isOwn()) {
+            Messages.Need.Builder need = need(hold);
+            if (partnersTicket != Partners.ALWAYS && mayTimeOut(hold)) {
+                need.setPartnersWaitedNanos(Math.max(0, nowTicket - partnersTicket));
+            }
             shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
-                    .addNeeds(need(hold));
+                    .addNeeds(need);
         } else if (!end.kind().source()) {
             countOwn(hold.value());
         }
@@ -216,7 +228,15 @@ public final class Round {
         return prepare.setRound(Wire.round(id)).build();
     }
 
-    private Messages.Need need(Hold hold) {
+    /** Behind a lossy, the take is chosen at its own fragment. */
+    private static boolean mayTimeOut(Hold hold) {
+        Lane lane = hold.lane();
+        return hold.end().kind().port()
+                && (hold.role() == Hold.Role.USE || hold.optional())
+                && (lane == null || lane.nanosLeft() != Long.MAX_VALUE);
+    }
+
+    private Messages.Need.Builder need(Hold hold) {
         LiveEnd end = hold.end();
         Messages.Need.Builder need = Messages.Need.newBuilder()
                 .setStep(hold.step())
@@ -233,23 +253,22 @@ public final class Round {
         }
         if (hold.role() == Hold.Role.REASON && !hold.optional()) {
             if (lane == null) {
-                return need.setReason(true).setExpected(end.digest()).build();
+                return need.setReason(true).setExpected(end.digest());
             }
             long item = end.kind().source() ? lane.item(hold.index()).fingerprint() : 0;
-            return need.setPartner(true).setExpected(item).build();
+            return need.setPartner(true).setExpected(item);
         }
         if (hold.refusal() != null) {
             need.setRefusal(hold.refusal());
         }
         Value value = hold.value();
         if (end.kind().source()) {
-            return need.setExpected(LiveEnd.fingerprint(value)).build();
+            return need.setExpected(LiveEnd.fingerprint(value));
         }
         if (end.kind() == End.Kind.CELL) {
             need.setExpected(end.digest());
         }
-        return need.setItem(value == null ? 0 : itemNumbers.computeIfAbsent(value, this::addItem))
-                .build();
+        return need.setItem(value == null ? 0 : itemNumbers.computeIfAbsent(value, this::addItem));
     }
 
     @SuppressWarnings("ReferenceEquality")

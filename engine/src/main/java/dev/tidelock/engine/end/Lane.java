@@ -19,6 +19,9 @@ public abstract class Lane {
     // Kept by the end: the list of its lanes that have something free, longest waiting first.
     public long since;
 
+    /** It has had something free since this ticket. Unlike {@link #since}, that stays as it is when the lane is served. */
+    long freeSince = Long.MAX_VALUE;
+
     @Nullable
     Lane previous;
 
@@ -160,5 +163,6 @@ public abstract class Lane {
         long nowFree = Math.max(0, limit - cursor);
         end.free += nowFree - free;
         free = nowFree;
+        freeSince = isFree() ? freeSince : Long.MAX_VALUE;
     }
 }

@@ -106,6 +106,20 @@ public abstract class LiveEnd {
         return false;
     }
 
+    /** Whether a request here may have outstayed its timeout. */
+    public boolean hasOverdue() {
+        return false;
+    }
+
+    /**
+     * A request that a step might use, though its timeout had passed when the step's last partner came.
+     *
+     * @param lane the one that the step uses, or null for any
+     */
+    public @Nullable Overdue overdueFor(@Nullable Lane lane, long partnersTicket) {
+        return null;
+    }
+
     /** Whether the end's state may serve as a reason for whichever chain is admitted. */
     public abstract boolean isCertain();
 
@@ -287,6 +301,7 @@ public abstract class LiveEnd {
     void list(Lane lane, long since) {
         chosen = null;
         lane.since = since;
+        lane.freeSince = Math.min(lane.freeSince, since);
         boolean oldest = first != null && first.since > since;
         lane.next = oldest ? first : null;
         lane.previous = oldest ? null : last;

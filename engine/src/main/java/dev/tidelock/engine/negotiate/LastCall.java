@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,13 +92,19 @@ final class LastCall implements Ends {
             for (int use = 0; use < step.uses(); use++) {
                 if (isCalled(step.end(use))) {
                     boolean isNext = lane.end.kind().sink() || lane.equals(lane.end.choice(step.choice(use)));
-                    return isNext && usedEnds(step).noneMatch(owed::get) ? step : null;
+                    return isNext && usedEnds(step).noneMatch(owed::get) && isInTime(step) ? step : null;
                 }
             }
             usedEnds(step).filter(end -> !view.end(end).definition.lossy()).forEach(owed::set);
             leftOut.set(step.end(0));
         }
         return null;
+    }
+
+    private boolean isInTime(Step step) {
+        IntFunction<@Nullable Lane> lanes = use ->
+                isCalled(step.end(use)) ? expired : view.end(step.end(use)).choice(step.choice(use));
+        return view.overdueIn(step, lanes, expired) == null;
     }
 
     private static IntStream usedEnds(Step step) {

@@ -7,6 +7,7 @@ import dev.tidelock.engine.commit.Round;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
@@ -17,7 +18,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the automaton's steps into effects. A step that needs only free ends of this shard fires at once; any other
@@ -44,11 +47,17 @@ final class Planner {
     /** Returns whether it stopped with steps perhaps left. */
     boolean plan(View view) {
         Step step = view.finder.step;
+        IntFunction<@Nullable Lane> lanes = use -> view.finder.lane(step.end(use), step.choice(use));
         for (int planned = 0; planned < STEPS_AT_A_TIME; planned++) {
             if (!coordinator.hasRoom() || region.isResting() || !view.finder.next(coordinator.wantsOptions())) {
                 return false;
             }
             if (view.hasShortcuts && leavesToChild(view)) {
+                continue;
+            }
+            Overdue overdue = view.overdueIn(step, lanes, null);
+            if (overdue != null) {
+                overdue.refuse();
                 continue;
             }
             boolean crossesCut = false;

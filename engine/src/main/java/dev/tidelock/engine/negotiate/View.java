@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Automaton;
 import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Overdue;
+import dev.tidelock.engine.end.Partners;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
@@ -17,6 +20,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +91,39 @@ final class View implements Ends {
                 fragment.atoms(),
                 fragment.ends(),
                 List.of());
+    }
+
+    /**
+     * A request whose timeout had passed when the step's last partner came, or null. A sink's request is chosen only when the
+     * step is decided, so any of them counts.
+     *
+     * @param lanes the lane of each of the step's uses
+     * @param chosen a sink's lane that has been chosen already
+     */
+    @Nullable
+    Overdue overdueIn(Step step, IntFunction<@Nullable Lane> lanes, @Nullable Lane chosen) {
+        Partners partners = null;
+        for (int use = 0; use < step.uses(); use++) {
+            LiveEnd end = ends[step.end(use)];
+            if (end.hasOverdue()) {
+                partners = partners == null ? partnersIn(step, lanes) : partners;
+                Lane lane = lanes.apply(use);
+                boolean known = !end.kind().sink() || Objects.equals(lane, chosen);
+                Overdue overdue = end.overdueFor(known ? lane : null, partners.since(end));
+                if (overdue != null) {
+                    return overdue;
+                }
+            }
+        }
+        return null;
+    }
+
+    private Partners partnersIn(Step step, IntFunction<@Nullable Lane> lanes) {
+        Partners partners = new Partners();
+        for (int use = 0; use < step.uses(); use++) {
+            partners.add(ends[step.end(use)], lanes.apply(use), step.optionalItem(step.end(use)) != null);
+        }
+        return partners;
     }
 
     void wake(int end) {

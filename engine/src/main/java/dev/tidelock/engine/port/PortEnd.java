@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.Budget;
@@ -18,8 +20,11 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +47,9 @@ public final class PortEnd extends OwnEnd {
 
     /** Until then, no request outstays its timeout for a partner on another shard. */
     long hastyUntilNanos = Long.MIN_VALUE;
+
+    /** The lanes whose first request has been left waiting past its timeout. Some may have been served since. */
+    final Set<ClientLane> overdue = new LinkedHashSet<>(0);
 
     final Gaps gaps = new Gaps(this);
 
@@ -118,6 +126,7 @@ public final class PortEnd extends OwnEnd {
         lane.saveChanges();
         clients.remove(lane.ledger.client());
         lanes.remove(lane.id);
+        overdue.remove(lane);
         region.part.write(new Effect.ForgetClient(store.index(), lane.id));
     }
 
@@ -134,6 +143,27 @@ public final class PortEnd extends OwnEnd {
     @Override
     public boolean isBlocked() {
         return recovering || awaitsReturns() || super.isBlocked();
+    }
+
+    @Override
+    public boolean hasOverdue() {
+        return !overdue.isEmpty();
+    }
+
+    @Override
+    public @Nullable Overdue overdueFor(@Nullable Lane lane, long partnersTicket) {
+        if (lane instanceof ClientLane used) {
+            return overdue.contains(used) && used.timeouts.passedBefore(partnersTicket) ? used.timeouts : null;
+        }
+        for (Iterator<ClientLane> each = overdue.iterator(); each.hasNext(); ) {
+            Timeouts timeouts = each.next().timeouts;
+            if (!timeouts.isFirstExpired()) {
+                each.remove();
+            } else if (timeouts.passedBefore(partnersTicket)) {
+                return timeouts;
+            }
+        }
+        return null;
     }
 
     @Override

@@ -36,6 +36,12 @@ final class Request {
 
     long expiredNanos;
 
+    /** A partner with a later ticket has come too late. */
+    long expiredTicket = Long.MAX_VALUE;
+
+    /** The step for which it stayed has come with such a partner. */
+    boolean stayIsOver;
+
     /** It has been left for steps to find since it expired. */
     boolean lingered;
 
@@ -81,6 +87,8 @@ final class Request {
     void add(PortSession session) {
         expired = false;
         lingered = false;
+        expiredTicket = Long.MAX_VALUE;
+        stayIsOver = false;
         if (sessions.contains(session)) {
             removeIf(session::equals);
         }

@@ -3,6 +3,7 @@ package dev.tidelock.engine.port;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chore;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Ends a lane's requests whose time has passed: with a refusal where that is certain, and otherwise as unknown. */
-final class Timeouts {
+final class Timeouts implements Overdue {
     /** How long past its timeout an operation that is held, or behind another, may wait for a definite answer. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -118,6 +119,7 @@ final class Timeouts {
         } else if (request.sessions().contains(session)) {
             request.expiry = request.expired && expiry == Request.Expiry.WAITED ? request.expiry : expiry;
             request.expiredNanos = request.expired ? request.expiredNanos : context.nowNanos;
+            request.expiredTicket = Math.min(request.expiredTicket, context.ticket());
             request.expired = true;
             lane.sweep.schedule();
             awaitRefusal(session, request);
@@ -179,7 +181,11 @@ final class Timeouts {
                     && overdueNanos < LINGER_NANOS
                     && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
             lingers = lingers || (first.expiry != Request.Expiry.CANCELLED && awaitsStep(overdueNanos));
+            lingers = lingers && !first.stayIsOver;
             first.lingered |= lingers;
+            if (lingers) {
+                lane.port.overdue.add(lane);
+            }
             if (lingers || (behind && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;
@@ -192,6 +198,33 @@ final class Timeouts {
             }
             refuseFirst(first.fingerprint, first.expiry == Request.Expiry.AT_ONCE && overdueNanos == 0);
         }
+        if (isFirstExpired()) {
+            lane.port.overdue.add(lane);
+        } else {
+            lane.port.overdue.remove(lane);
+        }
+    }
+
+    /** Whether the first request is {@link Overdue}, and was so at that ticket. What comes in the turn of its timeout is in time. */
+    boolean passedBefore(long ticket) {
+        Request first = lane.waiting.get(lane.position());
+        return first != null
+                && first.expiredTicket < ticket
+                && first.expiredNanos < context.nowNanos
+                && lane.isFree()
+                && !lane.isInDoubt()
+                && lane.kept.hasRoomForTimeout();
+    }
+
+    @Override
+    public void refuse() {
+        refuseFirst(requireNonNull(lane.waiting.get(lane.position())).fingerprint, false);
+    }
+
+    @Override
+    public void endStay() {
+        requireNonNull(lane.waiting.get(lane.position())).stayIsOver = true;
+        lane.sweep.schedule();
     }
 
     /**

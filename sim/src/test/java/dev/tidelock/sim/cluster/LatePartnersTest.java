@@ -1,0 +1,129 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request that outstays its timeout for one partner completes with none that came after that timeout. */
+class LatePartnersTest {
+    private static final String MERGER = "(near, far, out) { sync(near, out) sync(far, out) }";
+
+    @ParameterizedTest
+    @CsvSource({
+        "sync, out=0 near=0 far=1, 500, 0",
+        "sync, out=0 near=0 far=1, 500, 50",
+        "fifo<4>, out=0 near=0 far=1, 500, 0",
+        "fifo<4>, out=1 near=1 far=0, 300, 0"
+    })
+    void aTakeThatStaysInVainGetsNoLaterItem(String way, String placement, int roundTripMillis, int timeoutMillis) {
+        Lockstep cluster = new Lockstep(MERGER.replace("sync(near", way + "(near"), placement);
+        Service reader = cluster.open("out");
+        Service near = cluster.open("near");
+        cluster.spread(roundTripMillis);
+        cluster.open("far").put(item(1));
+        cluster.run(1000);
+
+        reader.poll(timeoutMillis);
+        cluster.run(timeoutMillis + 20);
+        near.put(item(2));
+        cluster.run(1000);
+
+        assertThat(reader.hears()).containsExactly("1 refused");
+    }
+
+    @Test
+    void butItGetsOneThatWasInTime() {
+        Lockstep cluster = new Lockstep(MERGER, "out=0 near=0 far=1");
+        Service reader = cluster.open("out");
+        cluster.spread(500);
+        cluster.open("far").put(item(1));
+        cluster.run(1000);
+
+        reader.poll(50);
+        cluster.run(40);
+        cluster.open("near").put(item(2));
+        cluster.run(1000);
+
+        assertThat(reader.taken).containsExactly(item(2));
+    }
+
+    @Test
+    void aLaterWriterDoesNotEndItsStay() {
+        Lockstep cluster = new Lockstep(MERGER, "out=0 near=0 far=1");
+        Service reader = cluster.open("out");
+        cluster.spread(200);
+        cluster.open("far").put(item(1));
+        cluster.run(1000);
+
+        reader.poll(0);
+        cluster.run(20);
+        cluster.open("near").put(item(2));
+        cluster.run(1000);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void aSecondReaderBringsItNoLaterItem() {
+        Lockstep cluster = new Lockstep(MERGER, "out=0 near=0 far=1");
+        Service reader = cluster.open("out");
+        Service patient = cluster.open("out", "patient");
+        cluster.spread(200);
+        cluster.open("far").put(item(1));
+        cluster.run(1000);
+
+        reader.poll(0);
+        cluster.run(20);
+        cluster.open("near").put(item(2));
+        patient.take();
+        cluster.run(1000);
+
+        assertThat(reader.taken).doesNotContain(item(2));
+        assertThat(patient.taken).hasSize(1);
+    }
+
+    /** The port is reserved for a put that has just gone. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 60})
+    void aHigherFragmentBringsItNoLaterItem(int delayMillis) {
+        Lockstep cluster = new Lockstep(MERGER, "near=0 far=0 out=1");
+        Service reader = cluster.open("out");
+        Service first = cluster.open("far");
+        Service second = cluster.open("near");
+        cluster.spread(80);
+        first.put(item(1));
+        cluster.run(1000);
+
+        reader.poll(0);
+        first.session.close();
+        cluster.run(delayMillis);
+        second.put(item(2));
+        cluster.run(1000);
+
+        assertThat(reader.hears()).containsExactly("1 refused");
+    }
+
+    @Test
+    void aPutWhoseRoundFallsShortGoesToNoLaterReader() {
+        Lockstep cluster =
+                new Lockstep("(in, near, far) { xrouter(in, near, o) sync(o, far) }", "in=0 near=0 o=0 far=1");
+        Service writer = cluster.open("in");
+        Service far = cluster.open("far");
+        Service near = cluster.open("near");
+        cluster.spread(100);
+        far.take();
+        cluster.run(1000);
+
+        far.session.close();
+        writer.poll(0);
+        cluster.run(20);
+        near.take();
+        cluster.run(1000);
+
+        assertThat(writer.hears()).containsExactly("1 refused");
+    }
+}
