@@ -61,5 +61,8 @@ public interface Engine {
         return 0;
     }
 
+    /** Whether another shard's step may rely on the absence of a request at one of the connector's ports here. */
+    boolean canBeReason(String connector);
+
     Admin admin();
 }

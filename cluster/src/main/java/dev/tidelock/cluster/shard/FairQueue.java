@@ -24,9 +24,10 @@ final class FairQueue<T> {
     private long lastEnd;
     private long added;
 
-    void add(@Nullable Object source, long bytes, T element) {
+    /** Returns its end. It follows the element whose end is {@code afterEnd}, which is 0 for none. */
+    long add(@Nullable Object source, long bytes, T element, long afterEnd) {
         Place<T> before = source == null ? null : lastPlaces.get(source);
-        long start = before == null ? servedBytes : before.end();
+        long start = Math.max(before == null ? servedBytes : before.end(), afterEnd - bytes);
         long end = source == null ? lastEnd : start + bytes;
         Place<T> place = new Place<>(element, source, start, end, added++);
         lastEnd = Math.max(lastEnd, end);
@@ -35,6 +36,7 @@ final class FairQueue<T> {
             lastPlaces.put(source, place);
             mostSources = Math.max(mostSources, lastPlaces.size());
         }
+        return end;
     }
 
     @Nullable

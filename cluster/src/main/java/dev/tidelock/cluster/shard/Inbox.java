@@ -44,6 +44,9 @@ final class Inbox {
     /** Of the arrivals that are queued. */
     private final AtomicLong queuedBytes = new AtomicLong();
 
+    /** Frames follow these requests, since one may ask whether there is none, as for a {@code lossy}. */
+    private long reasonsEnd;
+
     private volatile boolean closed;
 
     void add(int size, Consumer<Engine> work) {
@@ -114,7 +117,10 @@ final class Inbox {
         long dueBytes = bytes.get();
         boolean inOrder = backlog.isEmpty() && dueBytes <= BATCH_BYTES;
         for (Task task; !inOrder && backlogBytes.get() < dueBytes && (task = nextArrival()) != null; ) {
-            backlog.add(task.source(), task.bytes(), task);
+            long end = backlog.add(task.source(), task.bytes(), task, task.source() == Source.FRAMES ? reasonsEnd : 0);
+            if (task.source() instanceof String connector && engine.canBeReason(connector)) {
+                reasonsEnd = Math.max(reasonsEnd, end);
+            }
             backlogBytes.addAndGet(task.bytes());
         }
         Supplier<@Nullable Task> tasks = inOrder ? this::nextArrival : backlog::poll;

@@ -12,15 +12,15 @@ class FairQueueTest {
     void aLargeElementGetsItsTurnAmongSourcesThatEachSendOneSmallOneAtATime() {
         var queue = new FairQueue<String>();
         for (String source : List.of("a", "b", "c")) {
-            queue.add(source, 100, source);
+            queue.add(source, 100, source, 0);
         }
-        queue.add("large", 1000, "large");
+        queue.add("large", 1000, "large", 0);
 
         List<String> served = new ArrayList<>();
         while (served.size() < 4 * 10 + 1) {
             String source = Objects.requireNonNull(queue.poll());
             served.add(source);
-            queue.add(source, 100, source);
+            queue.add(source, 100, source, 0);
         }
 
         assertThat(served).contains("large");

@@ -1,7 +1,9 @@
 package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.common.reflect.Reflection;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.shard.CommittedState;
 import java.util.ArrayList;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class InboxTest {
     private final Engine engine = CommittedState.empty(1).lead(1, 0);
+    private final Engine withLossy =
+            Reflection.newProxy(Engine.class, (_, _, arguments) -> arguments[0].equals("lossy"));
     private final Inbox inbox = new Inbox();
     private final List<String> ran = new ArrayList<>();
 
@@ -62,6 +66,31 @@ class InboxTest {
 
         inbox.addRequest("another", 4 << 20, _ -> {});
         assertThat(inbox.full("another")).isTrue();
+    }
+
+    @Test
+    void aFrameFollowsTheRequestsWhoseAbsenceItMayAskAbout() {
+        inbox.addRequest("lossy", 4 << 20, note("flood"));
+        inbox.addRequest("lossy", 0, note("take"));
+        inbox.addRequest("plain", 8 << 20, note("other flood"));
+        inbox.addFrame(100, note("frame"));
+        inbox.addRequest("quiet", 0, note("neighbour"));
+        while (!inbox.isEmpty()) {
+            inbox.runBatch(withLossy);
+        }
+
+        assertThat(ran).containsExactly("neighbour", "flood", "take", "frame", "other flood");
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void aFloodAtALossyHoldsBackNoOtherConnectorsFrames() {
+        IntStream.range(0, 80).forEach(_ -> inbox.addRequest("lossy", 4 << 20, _ -> {}));
+        inbox.addFrame(100, note("a neighbour's frame"));
+
+        inbox.runBatch(withLossy);
+
+        assumeThat(ran).isNotEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.buffer.BufferEnd;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,8 @@ final class AssembledPart {
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
     private final List<OwnEnd> ends = new ArrayList<>();
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
+    private final Supplier<Boolean> hasReasons =
+            Suppliers.memoize(() -> ports.values().stream().anyMatch(PortEnd::canBeReason));
     private final Buffers buffers;
     private Timers.@Nullable Timer returnTime;
 
@@ -134,6 +138,10 @@ final class AssembledPart {
         if (live.isAlive()) {
             ports.values().forEach(PortEnd::saveOnlyForItself);
         }
+    }
+
+    boolean canBeReason() {
+        return hasReasons.get();
     }
 
     boolean awaitReturns() {

@@ -117,6 +117,11 @@ final class Leader implements Engine {
     }
 
     @Override
+    public boolean canBeReason(String connector) {
+        return parts.canBeReason(connector);
+    }
+
+    @Override
     public Admin admin() {
         return parts;
     }

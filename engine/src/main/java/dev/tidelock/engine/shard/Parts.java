@@ -207,6 +207,10 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         change(deployment, () -> {}, AssembledPart::unsaveRequests);
     }
 
+    boolean canBeReason(String connector) {
+        return byConnector.getOrDefault(connector, List.of()).stream().anyMatch(AssembledPart::canBeReason);
+    }
+
     @Override
     public boolean awaitReturns(long deployment) {
         AssembledPart part = parts.get(deployment);

@@ -1,0 +1,11 @@
+# A handler that joined a batch of its session's futures made their handlers run at once
+
+**Found by** an independent model tester of the clients (`faults/joined_batch_overlaps.py`). With 0.2.0 the same program never ends.
+
+**How it showed.** Nine or ten handlers ran at once, and the documented ledger missed 18 to 22 of 50 acknowledged items.
+
+**Cause.** A joined future was completed out of turn as soon as its answer came. The joiner woke before that future's handler had ended, and joined the next. The search for combinations [already waited](handlers-overlap.md).
+
+**Fix.** `Completions.take`. A joined future goes at once only if the joiner is the session's latest handler. Otherwise the search finds it when the later handler has ended, or waits for the joiner.
+
+**Test.** `UnsharedFutureTest.alsoIfAHandlerJoinsThemOneAfterAnother`.

@@ -1,0 +1,15 @@
+# A cut `lossy` lost items past a take that waited in its leader's inbox
+
+**Found by** an independent model tester of the core (`faults/lossy_passes_take_in_backlog.py`). [The inbox's turns](cancel-flood-stalls-neighbour.md) caused it, and no release had it.
+
+**How it showed.** Another port of the connector was flooded with takes. Items that were put up to 25 s after a take at the `lossy` were lost.
+
+**Cause.** Other shards' frames had a turn of their own, and overtook the take. So the shard kept confirming that no take waited.
+
+**Fix.** A frame follows all earlier requests of the connectors that have a port whose absence can be a step's reason (`Engine.canBeReason`).
+
+**Set aside.** A frame that followed every request would let any flood stall all steps across shards. Frames mix connectors, so they cannot take their connector's turn.
+
+**Cost.** While a connector with a `lossy` or a priority is flooded, its neighbours' steps across shards wait, as in 0.2.0. That is a known issue.
+
+**Tests.** `InboxTest.aFrameFollowsTheRequestsWhoseAbsenceItMayAskAbout`. `aFloodAtALossyHoldsBackNoOtherConnectorsFrames` is expected to fail.
