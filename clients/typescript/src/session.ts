@@ -14,11 +14,13 @@ import { type Opened, type Request, type Response, toNumber } from "./wire.js";
 const LAZY_DONE_TICKS = 500 / TICK_MS;
 const EXPIRY_TICKS = 100 / TICK_MS;
 const CLOSE_TICKS = 5_000 / TICK_MS;
+/** Only a name is at stake, so closing waits less for that. */
+const LEAVE_TICKS = 1_000 / TICK_MS;
 const MAX_BACK_OFF_TICKS = 200 / TICK_MS;
 
 /**
  * One client on one port: it numbers operations, sends them in batches, and repeats them on each new stream. Closing
- * cancels what waits, then saves `done` or forgets the client.
+ * cancels what waits, then saves `done`, forgets the client, or leaves a name that it has not used.
  */
 export class Session implements Listener {
   readonly window: Window;
@@ -47,6 +49,9 @@ export class Session implements Listener {
   #hasTimeouts = false;
   #cancelWanted = false;
   #forgetSent = false;
+  #closedUnopened = false;
+  #leaveSent = false;
+  #leaveAnswered = false;
 
   constructor(
     readonly servers: Servers,
@@ -146,6 +151,7 @@ export class Session implements Listener {
   async close(): Promise<void> {
     if (!this.isClosing && !this.failure) {
       this.#closingSince = this.#ticks;
+      this.#closedUnopened = this.atOpen === undefined;
       this.#putters.endBacklog(Infinity, () => this.#closed());
       this.#done.sendAgain();
       this.cancel();
@@ -180,6 +186,7 @@ export class Session implements Listener {
 
   onResponse(response: Response): void {
     this.#apply(response);
+    this.#leaveAnswered = this.#leaveSent;
     this.#progressed();
   }
 
@@ -269,7 +276,7 @@ export class Session implements Listener {
     for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
     this.#behind = this.window.unsent > 0;
     const settled = this.window.unsettled === 0 && !this.#mayForget() && this.#done.isSaved();
-    if (this.failure || this.#isOpen || !(settled || this.atOpen === undefined)) return;
+    if (this.failure || this.#isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) return;
     this.#doneAccountedFor = true;
     this.end(this.#answers.gapError ?? this.#closed());
   }
@@ -279,6 +286,10 @@ export class Session implements Listener {
     if (this.isClosing && this.#mayForget()) {
       this.#forgetSent = true;
       return { forget: true };
+    }
+    if (!this.#leaveSent && this.#isLeaving()) {
+      this.#leaveSent = true;
+      return { leave: true, ping: true };
     }
     const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil;
     if (!(sendOperations || this.#cancelWanted || this.#done.isUnsent())) return undefined;
@@ -306,6 +317,7 @@ export class Session implements Listener {
       this.#hasTimeouts = this.#answers.expire(nowMs, this.#link.trouble()) || callersWait;
     }
     if (ticks === this.#backOffUntil || (ticks % LAZY_DONE_TICKS === 0 && this.#done.isUnsent())) this.#flushSoon();
+    if (ticks - LEAVE_TICKS === this.#closingSince) this.#flushSoon();
     const { addresses, connectTimeoutMs } = this.servers.settings;
     if (this.atOpen === undefined && ticks * TICK_MS > connectTimeoutMs) {
       this.end(new TidelockError("UNREACHABLE", `cannot open ${this.port} at ${addresses}: ${this.#link.trouble()}`));
@@ -318,7 +330,18 @@ export class Session implements Listener {
 
   /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
   #mayForget(): boolean {
-    return this.settings.forgetOnClose && this.window.operations.size === 0;
+    return this.settings.forgetOnClose && !this.#closedUnopened && this.window.operations.size === 0;
+  }
+
+  /**
+   * The port keeps an unused name until it hears that its sessions have left. An opening may have reached it
+   * unanswered, so that goes on, unless it could end a later session.
+   */
+  #isLeaving(): boolean {
+    const since = this.#closingSince;
+    if (since === undefined || this.#leaveAnswered || this.#ticks - since >= LEAVE_TICKS) return false;
+    if (this.atOpen === undefined) return !this.settings.resume;
+    return toNumber(this.atOpen.nextSeq) === 1 && this.window.next === this.#firstSeq && !this.#mayForget();
   }
 
   #closed(): TidelockError {

@@ -46,7 +46,7 @@ class Connection:
         try:
             await session.opened.wait()
         except asyncio.CancelledError:
-            session.end(TidelockError(Code.CLOSED, "opening was cancelled"))
+            session.start_closing()
             raise
         session.require_open()
         return session

@@ -2,7 +2,7 @@
 
 Callers on any thread hand in promises, under `lock`. The rest runs on the network's loop, which keeps the promises only
 after it has let go of the lock, or has the callers' own loop keep them.
-Closing cancels what waits, then saves `done` or forgets the client.
+Closing cancels what waits, then saves `done`, forgets the client, or leaves a name that it has not used.
 """
 
 import asyncio
@@ -29,6 +29,8 @@ from tidelock._window import NEVER, Call, News, Promise, Window
 _LAZY_DONE_TICKS = ticks(0.5)
 _EXPIRY_TICKS = ticks(0.1)
 _CLOSE_TICKS = ticks(5)
+# Only a name is at stake, so closing waits less for that.
+_LEAVE_TICKS = ticks(1)
 _MAX_BACK_OFF_TICKS = ticks(0.2)
 # The largest put that is left to an errand without waiting for it.
 _ERRAND_BYTES = 16 << 10
@@ -73,6 +75,7 @@ class Session:
         self._ticks = self._back_off_ticks = self._back_off_until = 0
         self._pacer = Pacer()
         self._flush_due = self._cancel_wanted = self._forget_sent = False
+        self._closed_unopened = self._leave_sent = self._leave_answered = False
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not (puts or options.keep_outcomes)
         self._link = Link(servers, opening, self)
@@ -182,14 +185,18 @@ class Session:
                 self._done.send_again()
             self.flush()
 
-    async def close(self) -> None:
-        """Raises, once, if the session has ended with the done of a durable name unsaved."""
+    def start_closing(self) -> None:
         with self.lock:
             if self.closing_since is None and self.failure is None:
                 self.closing_since = self._ticks
+                self._closed_unopened = not self.opened.is_set()
                 self.putters.refuse_backlog(NEVER, self._closed())
                 self._done.send_again()
                 self.cancel()
+
+    async def close(self) -> None:
+        """Raises, once, if the session has ended with the done of a durable name unsaved."""
+        self.start_closing()
         await self.ended.wait()
         with self.lock:
             accounted_for, self._done_accounted_for = self._done_accounted_for, True
@@ -231,6 +238,7 @@ class Session:
             ERRANDS.run_due()
             self._keep_ticking()
             self._apply(response)
+            self._leave_answered = self._leave_sent
             self._admit()
             self.on_progress()
             if self.window.unsent > 0 or not self.is_open():
@@ -252,6 +260,9 @@ class Session:
             if self.closing_since is not None and self._may_forget():
                 self._forget_sent = True
                 return wire.Request(forget=True)
+            if not self._leave_sent and self._is_leaving():
+                self._leave_sent = True
+                return wire.Request(leave=True, ping=True)
             send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until
             if not (send_operations or self._cancel_wanted or self._done.is_unsent()):
                 return None
@@ -325,6 +336,7 @@ class Session:
             self._flush_due = False
             settled = self.window.unsettled == 0 and not self._may_forget() and self._done.is_saved()
             finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
+            finished = finished and not self._is_leaving()
             self._done_accounted_for |= finished
         self._link.wake()
         self._deliver()
@@ -354,6 +366,8 @@ class Session:
                 callers_wait = self._callers.expire(now, TidelockError(Code.TOO_MANY, full))
                 self._has_timeouts = self.answers.expire(now, self._link.trouble()) or callers_wait
             if self._ticks == self._back_off_until or (self._ticks % _LAZY_DONE_TICKS == 0 and self._done.is_unsent()):
+                self.flush()
+            if self._ticks - _LEAVE_TICKS == self.closing_since:
                 self.flush()
             expects_answers = self.window.unsettled > 0 or not self.is_open() or bool(self._done.waiters)
         self._deliver()
@@ -397,7 +411,18 @@ class Session:
 
     def _may_forget(self) -> bool:
         """An item that was taken but not acknowledged exists only under this name, so the name has to stay."""
-        return self.options.forget_on_close and not self.window.operations
+        return self.options.forget_on_close and not self._closed_unopened and not self.window.operations
+
+    def _is_leaving(self) -> bool:
+        """The port keeps an unused name until it hears that its sessions have left.
+
+        An opening may have reached it unanswered, so that goes on, unless it could end a later session.
+        """
+        if self.closing_since is None or self._leave_answered or self._ticks - self.closing_since >= _LEAVE_TICKS:
+            return False
+        if not self.opened.is_set():
+            return not self.options.resume
+        return self.at_open.next_seq == 1 and self.window.next == self._first_seq and not self._may_forget()
 
     def _closed(self) -> TidelockError:
         return TidelockError(Code.CLOSED, f"the session on {self.port} is closed")

@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  * One client on one port: it numbers operations, sends them in batches, and repeats them on each new stream.
  *
  * <p>Any thread may submit and acknowledge, under this object's lock. The rest runs on the loop, which calls callbacks
- * only after it has let go of the lock. Closing cancels what waits, then saves {@code done} or forgets the client.
+ * only after it has let go of the lock. Closing cancels what waits, then saves {@code done}, forgets the client, or leaves a name that it has not used.
  */
 final class Session implements Link.Listener {
     private static final int LAZY_DONE_TICKS = Loop.ticks(500);
     private static final int EXPIRY_TICKS = Loop.ticks(100);
     private static final int CLOSE_TICKS = Loop.ticks(5_000);
+    /** Only a name is at stake, so closing waits less for that. */
+    private static final int LEAVE_TICKS = Loop.ticks(1_000);
+
     private static final int MAX_BACK_OFF_TICKS = Loop.ticks(200);
 
     /** The outcome of a call that was cancelled before it had a number. */
@@ -68,6 +71,9 @@ final class Session implements Link.Listener {
     private boolean hasTimeouts;
     private boolean cancelWanted;
     private boolean forgetSent;
+    private boolean closedUnopened;
+    private boolean leaveSent;
+    private boolean leaveAnswered;
     /** Whether {@code close} has nothing more to say of {@code done}. */
     private boolean doneAccountedFor;
 
@@ -242,6 +248,7 @@ final class Session implements Link.Listener {
     synchronized CompletableFuture<Void> close() {
         if (!isClosing() && failure == null) {
             closingSinceTick = ticks;
+            closedUnopened = firstSeq == 0;
             done.sendAgain();
             cancel();
         }
@@ -273,7 +280,9 @@ final class Session implements Link.Listener {
             forgetSent = false;
             flushIn(0);
         }
-        opened.complete(this);
+        if (isOpen()) {
+            opened.complete(this);
+        }
     }
 
     @Override
@@ -321,6 +330,7 @@ final class Session implements Link.Listener {
             }
         }
         done.saved(response.getDoneSaved());
+        leaveAnswered = leaveSent;
         window.flight.answered(flightBytes, waitedNanos);
         if (answers.gapError() != null && !hadGap) {
             done.sendAgain();
@@ -347,7 +357,9 @@ final class Session implements Link.Listener {
                 boolean takersWait = takers.expire(System.nanoTime(), port);
                 hasTimeouts = answers.expire(System.nanoTime(), link.trouble()) || takersWait;
             }
-            if (ticks == backOffUntilTick || (ticks % LAZY_DONE_TICKS == 0 && done.isUnsent())) {
+            if (ticks == backOffUntilTick
+                    || (isClosing() && ticks - closingSinceTick == LEAVE_TICKS)
+                    || (ticks % LAZY_DONE_TICKS == 0 && done.isUnsent())) {
                 flushIn(0);
             }
             expectsAnswers = window.unsettled() > 0 || !isOpen() || done.isAwaited();
@@ -406,6 +418,10 @@ final class Session implements Link.Listener {
     private synchronized @Nullable Request nextRequest() {
         flushSoon = false;
         flushLater = false;
+        if (!leaveSent && isLeaving() && link.isWritable()) {
+            leaveSent = true;
+            return Request.newBuilder().setLeave(true).setPing(true).build();
+        }
         boolean sendOperations = ticks >= backOffUntilTick && window.hasSendable(System.nanoTime());
         boolean forget = isClosing() && mayForget();
         if (forgetSent || !(sendOperations || cancelWanted || forget || done.isUnsent()) || !link.isWritable()) {
@@ -441,13 +457,22 @@ final class Session implements Link.Listener {
 
     /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
     private boolean mayForget() {
-        return options.forgetOnClose() && window.first() == window.next();
+        return options.forgetOnClose() && !closedUnopened && window.first() == window.next();
+    }
+
+    /**
+     * The port keeps an unused name until it hears that its sessions have left. An opening may have reached it unanswered, so
+     * that goes on, unless it could end a later session. It erases nothing, since its caller may be trying the name again.
+     */
+    private boolean isLeaving() {
+        boolean unused = firstSeq == 0 ? !resumes() : atOpen.getNextSeq() == 1 && window.next() == firstSeq;
+        return isClosing() && unused && !mayForget() && !leaveAnswered && ticks - closingSinceTick < LEAVE_TICKS;
     }
 
     /** The error to end with, once a session that is closing or has a gap has nothing left to wait for. */
     private synchronized @Nullable TidelockException finished() {
         boolean settled = firstSeq == 0 || (window.unsettled() == 0 && !mayForget() && done.isSaved());
-        if (failure != null || isOpen() || !settled) {
+        if (failure != null || isOpen() || !settled || isLeaving()) {
             return null;
         }
         doneAccountedFor = true;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.Request;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -206,6 +207,26 @@ class SessionTest extends ClientFixture {
         opening.completeExceptionally(new TimeoutException());
 
         assertThat(sessionsLeft.join()).isZero();
+    }
+
+    @Test
+    void aSessionThatIsClosedUnusedLeavesItsName() {
+        connection.writer("queue/in", "idle").close();
+
+        assertThat(cluster.requests()).filteredOn(Request::getLeave).hasSize(1);
+    }
+
+    @Test
+    void soDoesAThrowawayThatIsCalledOffAndItErasesNothing() throws InterruptedException, ExecutionException {
+        connection.writer("wire/in", "warm");
+        // On the loop, so that it cannot have opened.
+        Runnable callOff = () ->
+                connection.writerAsync("queue/in", SessionOptions.throwaway()).cancel(false);
+        connection.executor().submit(callOff).get();
+        connection.close();
+
+        assertThat(cluster.requests()).filteredOn(Request::getLeave).hasSize(2);
+        assertThat(cluster.requests()).noneMatch(Request::getForget);
     }
 
     @Test

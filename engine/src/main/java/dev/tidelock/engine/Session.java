@@ -46,6 +46,12 @@ public interface Session {
      */
     void forget();
 
+    /**
+     * The client will not come back to this session on another connection, so the port need not keep its name for that.
+     * It may say so on only one of its connections.
+     */
+    void unpin();
+
     /** The client has closed its connection. Its operations are withdrawn, and the caller hears nothing more. */
     void close();
 

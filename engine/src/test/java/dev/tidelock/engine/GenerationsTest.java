@@ -316,6 +316,47 @@ class GenerationsTest {
         assertThat(back.generation).isEqualTo(idle.generation);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUnusedNameStaysUntilTheLastOfItsSessionsHasLeft(boolean resumes) throws IOException {
+        Client first = open(resumes ? new Opening(true, OLD) : writer(ANY_GENERATION));
+        Client second = open(writer(ANY_GENERATION));
+        failOver();
+        Session leaving = open(writer(first.generation)).session;
+        leaving.unpin();
+        leaving.unpin();
+        leaving.close();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+        restart();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+
+        Client back = open(writer(second.generation));
+        assertThat(back.state).isEqualTo("open");
+        back.session.unpin();
+        back.session.close();
+        run();
+
+        var snapshot = new ByteArrayOutputStream();
+        state.snapshot().writeTo(snapshot);
+        assertThat(ByteString.copyFrom(snapshot.toByteArray()).toStringUtf8().contains("crane"))
+                .isFalse();
+    }
+
+    @Test
+    void aReplacedSessionStaysOutWhenItsReplacementHasLeft() {
+        open(new Opening(true, OLD));
+        failOver();
+        Session replacement = open(new Opening(true, NEW)).session;
+        replacement.unpin();
+        replacement.close();
+        run();
+        assertThat(open(new Opening(false, OLD)).state).isEqualTo("SUPERSEDED");
+
+        eraseOthers(StoredGenerations.TOMBSTONES);
+
+        assertThat(open(new Opening(false, OLD)).state).isEqualTo("FORGOTTEN");
+    }
+
     @Test
     void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsLateRequestsOut() throws IOException {
         engine.admin().limitStoredBytes(8 * 48 * 20);

@@ -193,6 +193,9 @@ final class StubShard implements Leadership, Engine {
             }
 
             @Override
+            public void unpin() {}
+
+            @Override
             public void close() {
                 heard.add("close");
             }

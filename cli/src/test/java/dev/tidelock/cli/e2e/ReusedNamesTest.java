@@ -109,13 +109,13 @@ class ReusedNamesTest {
     void aNameThatHasSettledNothingCanBeErased() {
         cli.ok("deploy", "examples/queue.treo", "--name", "blank");
         try (Tidelock client = cluster.connect()) {
-            client.writer("blank/in", "dormant").close();
+            client.writer("blank/in", "dormant");
+            assertThat(cli.ok("inspect", "blank", "--json").out()).contains("dormant");
+
+            cli.run("collect", "blank/in", "--client", "dormant", "--erase").exits(2);
+
+            assertThat(cli.ok("inspect", "blank", "--json").out()).doesNotContain("dormant");
         }
-        assertThat(cli.ok("inspect", "blank", "--json").out()).contains("dormant");
-
-        cli.run("collect", "blank/in", "--client", "dormant", "--erase").exits(2);
-
-        assertThat(cli.ok("inspect", "blank", "--json").out()).doesNotContain("dormant");
     }
 
     private Object[] numberedPutTo(String newQueue) {

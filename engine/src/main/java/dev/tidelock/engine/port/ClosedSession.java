@@ -98,6 +98,9 @@ public final class ClosedSession implements Session {
     @Override
     public void cancel() {}
 
+    @Override
+    public void unpin() {}
+
     private void repeat(Operation operation, long seq, @Nullable Value value) {
         if (remains != null && remains.operation() != operation) {
             end();

@@ -25,7 +25,8 @@ import dev.tidelock.model.Operation;
  * and once any has, a name that the port does not know is in the oldest watermark that is left.
  *
  * <p>A stream has no age, so a watermark cannot judge it. Instead it <i>pins</i> its lane, which then keeps its generation
- * until a resume or an erasure. If such a stream finds its name in a watermark, one of those has happened.
+ * until a resume or an erasure. If such a stream finds its name in a watermark, one of those has happened. Sessions may
+ * share a name, so pins are counted: a session's first stream adds one, and it is taken out if the session says that it leaves.
  */
 final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
@@ -69,13 +70,19 @@ final class Generations {
     }
 
     /** A reader that has not resumed pins nothing: it can double no item, and many are killed as they wait for their first. */
-    private boolean pins(Opening opening, long generation) {
+    boolean pins(Opening opening, long generation) {
         return opening.arrivedNanos().isEmpty()
                 && (!isPristine(generation) || (opening.repeatsPuts() && port.operation() == Operation.PUT));
     }
 
     boolean isPinned(ClientLane lane) {
-        return stored.isPinned(lane.id);
+        return stored.pins(lane.id) > 0;
+    }
+
+    void unpin(ClientLane lane) {
+        if (isPinned(lane)) {
+            set(lane, of(lane), stored.pins(lane.id) - 1);
+        }
     }
 
     private boolean admitSingle(PortSession session, long current, Opening opening) {
@@ -119,12 +126,14 @@ final class Generations {
         long shown = opening.generation();
         if (opening.resume() && shown != current) {
             long begun = shown == ANY_GENERATION ? unique() : shown;
-            begin(lane, begun, pins(opening, begun));
+            begin(lane, begun, pins(opening, begun) ? 1 : 0);
             return true;
         }
         // A port that has been put back to before a generation learns it from the first session to come back.
         long joined = continues(shown, current) ? current : shown;
-        set(lane, joined, isPinned(lane) || pins(opening, joined));
+        long pins = stored.pins(lane.id);
+        boolean uncounted = shown == ANY_GENERATION || pins == 0;
+        set(lane, joined, uncounted && pins(opening, joined) ? pins + 1 : pins);
         return false;
     }
 
@@ -134,7 +143,7 @@ final class Generations {
 
     /** The client is about to be erased at its own wish. */
     void end(ClientLane lane) {
-        begin(lane, -unique(), false);
+        begin(lane, -unique(), 0);
     }
 
     /** The lane is about to go. */
@@ -157,19 +166,20 @@ final class Generations {
         return lane == null ? stored.ofStrangers() : FIRST_GENERATION;
     }
 
-    private void begin(ClientLane lane, long generation, boolean pinned) {
+    private void begin(ClientLane lane, long generation, long pins) {
         String client = lane.ledger.client();
         long replaced = of(client);
         if (replaced > FIRST_GENERATION) {
             bury(key(client, replaced), FIRST_GENERATION);
         }
         context.births.noteOwn(generation);
-        set(lane, generation, pinned);
+        set(lane, generation, pins);
     }
 
-    private void set(ClientLane lane, long generation, boolean pinned) {
-        if (generation != of(lane) || pinned != isPinned(lane)) {
-            lane.part.write(new Effect.Generation(port.store.index(), lane.id, generation, pinned));
+    /** Pins no longer matter once something is settled. */
+    private void set(ClientLane lane, long generation, long pins) {
+        if (generation != of(lane) || (pins != stored.pins(lane.id) && lane.position() == 1)) {
+            lane.part.write(new Effect.Generation(port.store.index(), lane.id, generation, pins));
         }
     }
 

@@ -44,6 +44,7 @@ public final class PortSession implements Session {
     private @Nullable Answers gathering;
 
     private long ticket;
+    private boolean pinned;
     private boolean announced;
     private boolean catchingUp;
     private boolean detached;
@@ -82,6 +83,7 @@ public final class PortSession implements Session {
             opened.withdrawDetached();
         }
         lane = opened;
+        pinned = port.generations.pins(opening, port.generations.of(opened));
         opened.join(this);
         if (opening.resume()) {
             opened.whenNotHeld(() -> announce(port));
@@ -169,6 +171,14 @@ public final class PortSession implements Session {
                     open.forget();
                 }
             });
+        }
+    }
+
+    @Override
+    public void unpin() {
+        if (lane != null && pinned) {
+            pinned = false;
+            lane.port.generations.unpin(lane);
         }
     }
 

@@ -67,8 +67,8 @@ public sealed interface Effect {
 
     record ForgetClient(int end, int lane) implements Effect {}
 
-    /** The client's requests count only if they are of this generation. A {@code pinned} ledger stays though it is blank. */
-    record Generation(int end, int lane, long generation, boolean pinned) implements Effect {}
+    /** The client's requests count only if they are of this generation. A ledger with {@code pins} stays though it is blank. */
+    record Generation(int end, int lane, long generation, long pins) implements Effect {}
 
     /** Remembers a generation for which no ledger stands. {@code key} is a hash, and only the latest keys are kept. */
     record Tombstone(int end, long key, long generation) implements Effect {}

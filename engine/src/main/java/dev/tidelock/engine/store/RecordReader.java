@@ -101,8 +101,9 @@ public final class RecordReader {
             case Format.MARK -> new Effect.Mark(round());
             case Format.ADD_CLIENT -> new Effect.AddClient(end(), small(), in.readString(), number());
             case Format.FORGET_CLIENT -> new Effect.ForgetClient(end(), small());
-            case Format.GENERATION -> new Effect.Generation(end(), small(), number(), false);
-            case Format.PINNED_GENERATION -> new Effect.Generation(end(), small(), number(), true);
+            case Format.GENERATION -> new Effect.Generation(end(), small(), number(), 0);
+            case Format.PINNED_GENERATION -> new Effect.Generation(end(), small(), number(), 1);
+            case Format.SHARED_GENERATION -> new Effect.Generation(end(), small(), number(), number());
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
             case Format.RESTART -> new Effect.Restart(end(), number());
             case Format.RESERVE_STEPS -> new Effect.ReserveSteps(number());

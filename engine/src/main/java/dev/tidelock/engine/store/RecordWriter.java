@@ -150,12 +150,15 @@ public final class RecordWriter {
                 numbers(add.done());
             }
             case Effect.ForgetClient forget -> numbers(Format.FORGET_CLIENT, forget.end(), forget.lane());
-            case Effect.Generation next ->
-                numbers(
-                        next.pinned() ? Format.PINNED_GENERATION : Format.GENERATION,
-                        next.end(),
-                        next.lane(),
-                        next.generation());
+            case Effect.Generation next -> {
+                if (next.pins() == 0) {
+                    numbers(Format.GENERATION, next.end(), next.lane(), next.generation());
+                } else if (next.pins() == 1) {
+                    numbers(Format.PINNED_GENERATION, next.end(), next.lane(), next.generation());
+                } else {
+                    numbers(Format.SHARED_GENERATION, next.end(), next.lane(), next.generation(), next.pins());
+                }
+            }
             case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
             case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());
             case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());

@@ -30,9 +30,9 @@ public final class StoredGenerations {
         return known == null ? Opening.FIRST_GENERATION : known.generation();
     }
 
-    public boolean isPinned(int lane) {
+    public long pins(int lane) {
         Effect.Generation known = byLane.get(lane);
-        return known != null && known.pinned();
+        return known == null ? 0 : known.pins();
     }
 
     public boolean isOfLedger(long generation) {

@@ -132,7 +132,8 @@ public final class Batch {
                 && request.getDone() == 0
                 && !request.getCancel()
                 && !request.getForget()
-                && !request.hasRecall();
+                && !request.hasRecall()
+                && !request.getLeave();
     }
 
     void applyTo(Session session) {
@@ -165,6 +166,9 @@ public final class Batch {
         }
         for (int i = 0; i < request.getRecall().getCount(); i++) {
             session.recall(request.getRecall().getFirstSeq() + i);
+        }
+        if (request.getLeave()) {
+            session.unpin();
         }
     }
 

@@ -95,11 +95,12 @@ record Commission(PortClient client, Batch batch, long ticket, long arrivedNanos
         return batch.firstSeq() > 0;
     }
 
-    /** The recall is there for its answer, which comes only once the withdrawal has been saved. */
+    /** The recall is there for its answer, which comes only once the withdrawal has been saved. It opens as a stream does, so it leaves too. */
     Commission withdrawal() {
         Request request = Request.newBuilder()
                 .setOpen(batch.request().getOpen())
                 .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(1))
+                .setLeave(true)
                 .build();
         return new Commission(client, new Batch(request, client), ticket, arrivedNanos, true)
                 .inGeneration(Opening.ANY_GENERATION);

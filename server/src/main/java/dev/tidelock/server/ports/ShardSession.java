@@ -89,6 +89,14 @@ public final class ShardSession {
                         : engine.admin()
                                 .openClosed(
                                         keeper, client.port(), route.operation(), client.client(), opening, answers));
+        if (stream && client.resume() && client.generation() == Opening.ANY_GENERATION) {
+            // A client from before generations never shows one, and never says that it leaves.
+            leadership.submit(client.connector(), 0, _ -> {
+                if (session != null) {
+                    session.unpin();
+                }
+            });
+        }
     }
 
     /** Passes on news of a likely successor, which only a session that lasts has a use for. */
