@@ -7,6 +7,7 @@ import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
@@ -14,7 +15,12 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import dev.tidelock.server.api.Intakes;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,6 +61,43 @@ class PortStreamTest {
             Thread.sleep(10);
         }
         assertThat(member.audience().sites("near", farSites)).isEmpty();
+    }
+
+    @Test
+    void aResumeBeginsOnlyWhenEarlierRequestsCanNoLongerSeemNewer() throws Exception {
+        NettyChannelBuilder server =
+                NettyChannelBuilder.forTarget("dns:///" + member.self().address());
+        ManagedChannel channel = server.usePlaintext().build();
+        try {
+            for (int trial = 0; trial < 10; trial++) {
+                var call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
+                call.start(new ClientCall.Listener<>() {}, new Metadata());
+                Open.Builder open = Open.newBuilder().setPort("orders/in").setClient("c");
+                long sentNanos = System.nanoTime();
+                call.sendMessage(
+                        Request.newBuilder().setOpen(open.setResume(true)).build());
+
+                assertThat(shard.next()).isEqualTo("open orders/in c");
+                assertThat(System.nanoTime() - sentNanos).isGreaterThan(Intakes.UNSEEN_NANOS);
+            }
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    @Test
+    void soDoesAnErasureWhichAHalfCloseDoesNotOvertake() throws Exception {
+        for (int trial = 0; trial < 5; trial++) {
+            try (RawStream stream = open("orders/in")) {
+                long sentNanos = System.nanoTime();
+                stream.send(Request.newBuilder().setForget(true));
+                stream.halfClose();
+
+                assertThat(shard.next()).isEqualTo("forget");
+                assertThat(System.nanoTime() - sentNanos).isGreaterThan(Intakes.UNSEEN_NANOS);
+                assertThat(shard.next()).isEqualTo("close");
+            }
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.AnswerBudget;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Intakes;
 import dev.tidelock.server.api.Liveness;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
@@ -71,6 +72,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     /** How long it has waited for memory in all, since it last skipped. */
     private long heldNanos;
 
+    private boolean pausing;
     private boolean skipping;
     private boolean reconnects;
     private boolean awaitingReader;
@@ -114,6 +116,23 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onMessage(Request request) {
+        pausing = request.getForget() || request.getOpen().getResume();
+        if (pausing) {
+            afterPause(() -> {
+                pausing = false;
+                handle(request);
+            });
+        } else {
+            handle(request);
+        }
+    }
+
+    /** A generation begins only when the client's earlier HTTP requests can no longer seem newer. */
+    private void afterPause(Runnable action) {
+        var _ = thread.schedule(action, Intakes.UNSEEN_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    private void handle(Request request) {
         if (ending || pass == null) {
             return;
         }
@@ -411,6 +430,10 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onHalfClose() {
+        if (pausing) {
+            afterPause(this::onHalfClose);
+            return;
+        }
         // Node half-closes a stream on its way to cancelling it.
         endSession(!reconnects);
         onReady();
