@@ -1,15 +1,27 @@
-# Names that have settled nothing stay at their port
-
-**Open.**
+# Names that had settled nothing stayed at their port
 
 **Found by** an independent model tester of [the fix for replaced sessions](replaced-session-outlives-tombstone.md), which caused it.
 
-**How it showed.** A program opened and closed 66,000 named writers, and put nothing. The port then refused every new client. A throwaway name also stays if its opening is cancelled.
+**How it showed.** A program opened and closed 66,000 named writers, and put nothing. The port then refused every new client (`faults/idle_names_fill_port.py`).
+A throwaway name also stayed if its opening was cancelled (`faults/cancelled_opening_keeps_name.py`).
 
-**Cause.** A stream pins its name's ledger, so that a replaced session can be told from an idle one. The pin outlives a clean close. A cancelled opening seems to send no erasure, which was not traced.
+**Cause.** A stream pins its name's ledger, so that a replaced session can be told from an idle one. A library ends a stream in the same way whether it closes or moves on,
+so the pin outlived a close. A session that was closed before it heard `opened` sent nothing, though the port might have pinned its name.
 
-**Why that fix stays.** Without the pin an item is doubled, which is worse.
+**Fix.** Pins are counted, and all three libraries send `leave` when they close a session that has numbered nothing at a name that has settled nothing. It is sent once, so a
+fault can leave a pin too many, but never one too few. An opening that does not resume goes on after it is called off, only to say `leave`. It erases nothing, since its caller
+may be trying the same name again. The withdrawal of an HTTP request, and a resume by a library of 0.2.0, pinned names too, and now give their pins back.
 
-**Still to do.** No fix has been tried. A clean close of a name's last session could lift the pin, and a cancelled opening could erase its throwaway name.
+**Cost.** Such a close takes a round trip, and up to 1 s if no server answers. The pinned generation in record format 4 has a count.
 
-**Tests.** `faults/idle_names_fill_port.py` and `faults/cancelled_opening_keeps_name.py` are expected to fail.
+**What stays.** A name stays, as one that has settled something does, if its `leave` is never sent or is lost: the program is killed, the leader fails just then, or a resuming opening is
+called off after it reached the leader. So does that of a 0.2.0 library's session that keeps its outcomes or has reconnected.
+
+**Tests.** `GenerationsTest.anUnusedNameStaysUntilTheLastOfItsSessionsHasLeft` and `aReplacedSessionStaysOutWhenItsReplacementHasLeft`, and `SessionTest.aSessionThatIsClosedUnusedLeavesItsName`
+and the one after it, fail without the fix. `faults/closed_session_keeps_name.py` covers each library. `ReusedNamesTest.aNameThatHasSettledNothingCanBeErased` relied on a closed
+session's name staying. It now leaves the session open, under the same assertions.
+
+| Set aside | Why |
+|---|---|
+| Lift the pin when a client cancels its stream. | A library also does that to a silent stream, and its idle session would be ended. |
+| Drop unused names when the port is full. | They would first take 64 MiB of the shard's memory, and the one that is dropped may be alive. |

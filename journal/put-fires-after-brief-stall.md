@@ -16,9 +16,8 @@
 
 | What | Test |
 |---|---|
-| An HTTP request that was held for under 20 ms can act after a `resume` or `forget` of its name over gRPC. | `IntakeTest.aBriefStallDoesNotMakeARequestNewer` |
+| A brief stall goes unseen. That now matters only to admin calls, since [streams wait too](put-fires-after-stream-resume.md). | `IntakeTest.aBriefStallDoesNotMakeARequestNewer` |
 | An admin call can act after one that came under 50 ms later. Over gRPC, a stall of 50 ms more goes unseen. | `ArrivalsTest.aCallIsOvertakenByOneThatCameJustAfterIt` |
 
 If dates are uncertain by some time, and a resume takes less, then a request from just before it and one from just after it can get the same date. Either the first acts, or the second is
-turned away. So the only full cure is for the later call to last that long. That is 20 ms for every session that a library opens, though few names are used over both gRPC and HTTP,
-and 100 ms for every admin change. Neither was built.
+turned away. So the only full cure is for the later call to last that long. That is 100 ms for every admin change.
