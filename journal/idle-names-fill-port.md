@@ -12,7 +12,7 @@ so the pin outlived a close. A session that was closed before it heard `opened` 
 fault can leave a pin too many, but never one too few. An opening that does not resume goes on after it is called off, only to say `leave`. It erases nothing, since its caller
 may be trying the same name again. The withdrawal of an HTTP request, and a resume by a library of 0.2.0, pinned names too, and now give their pins back.
 
-**Cost.** Such a close takes a round trip, and up to 1 s if no server answers. The pinned generation in record format 4 has a count.
+**Cost.** Such a close takes a round trip, and up to 1 s if no server answers. Record format 4 has one more kind of effect, for a name with several pins.
 
 **What stays.** A name stays, as one that has settled something does, if its `leave` is never sent or is lost: the program is killed, the leader fails just then, or a resuming opening is
 called off after it reached the leader. So does that of a 0.2.0 library's session that keeps its outcomes or has reconnected.

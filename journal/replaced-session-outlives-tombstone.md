@@ -13,7 +13,7 @@ an erasure lifts the pin. So a stream that had a pin and finds its name in anoth
 writers that do not resume: throwaways, and those that keep their outcomes.
 
 **Cost.** One more kind of effect in record format 4. A named session that settles nothing now leaves its name at the port, like one that settled something.
-So does a throwaway writer that is killed before its first put has settled. `collect --erase` used to refuse such names, and now frees them. [A close now frees them](idle-names-fill-port.md). After a restore, a session that is newer than the
+So does a throwaway writer that is killed before its first put has settled. `collect --erase` used to refuse such names, and now frees them. [A close now frees an unused name](idle-names-fill-port.md). After a restore, a session that is newer than the
 backup is ended if its port has lost tombstones.
 
 **Tests.** `GenerationsTest.aReplacedSessionStaysOutWhenItsTombstoneHasGone` and `soDoesAWriterThatNeverResumed` fail without the check.
