@@ -9,10 +9,10 @@
 
 **Cost.** During such a wait, an answer reads up to 128 links with `Unsafe`. A stage that already runs on another thread also counts as held up by its answer's handler.
 
-**Still open** (`handlers_wait_through_all_of_stage --late`). If the stage after `allOf` begins before the other handler waits, nothing has noted the link. Release 0.2.0 hangs there too, by reading.
-Attaching either handler with an `Async` method avoids it. Two ways to close the rest were worked out and not built:
+**Still open** (`handlers_wait_through_all_of_stage --late`). If the stage after `allOf` begins before the other handler waits, nothing has noted the link. Release 0.2.0 hangs there too when the script is run against it, and also without `--late`.
+Attaching either handler with an `Async` method avoids it. Of two ways to close the rest, the first was tried and not kept:
 
 | Way | Why not |
 |---|---|
-| Note the links before every answer. | Every program that uses `allOf` would pay for the walk, and get the JVM's warning about `Unsafe`. A run showed that such a program gets none today. |
+| Note the links before every answer. | The script then passes. But every answer with a dependant pays for the walk, and a program that only joins an `allOf` printed the JVM's warning about `Unsafe`, which it does not today. |
 | Let another session's join go out of turn if the future's own handler waits for any plain future. | That future may be a slow lookup, and handlers would then [overlap](handlers-overlap.md). A hang is the lesser harm. |

@@ -21,3 +21,8 @@
 
 If dates are uncertain by some time, and a resume takes less, then a request from just before it and one from just after it can get the same date. Either the first acts, or the second is
 turned away. So the only full cure is for the later call to last that long. That is 100 ms for every admin change.
+
+**Failed attempt, for admin calls.** A call was refused unless it was dated 60 ms after its rival, and each change answered 110 ms late so that the next would be. On a real server, two
+`undeploy` calls that were sent side by side, with no fault, then gave a 503 in three trials of three, where both succeed today. No rule avoids that: a call that was held unseen behind a
+later one looks the same as one that came just after it. So a cure must refuse one of any two different calls that come together, and slow every change. It was not kept. The order is wrong only
+for a caller who sends a second call within 100 ms of one that has not been answered.
