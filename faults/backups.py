@@ -9,10 +9,11 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import Answer, background, now, require, until
+from cluster import QUEUE, Answer, background, now, require, until
 from servers_by_hand import ByHand
 
 SEEDS = [0, 1, 2]
+LATER = [3, 4, 5]
 CATALOG = "groups/shard-0"
 VIEW = "catalog.json.gz"
 
@@ -28,6 +29,27 @@ class BackedUp(ByHand):
     def launch_all(self, servers: Iterable[int], *more: object) -> None:
         for server in servers:
             self.launch(server, SEEDS, *more)
+
+    def launch_apart(self, servers: Iterable[int]) -> None:
+        """Each says that it is on a machine of its own."""
+        for server in servers:
+            self.launch(server, SEEDS, "--machine", f"m{server}")
+
+    def grow_around_queue(self) -> None:
+        """Grows from three servers to six, so that s4's shard is on s4, s5 and s6. Its queue q gets items 1 to 3."""
+        self.launch_apart(SEEDS)
+        require(self.becomes_healthy(3), self.waits())
+        self.servers += self.servers
+        for server in reversed(LATER):
+            self.launch_apart([server])
+            require(until(lambda: len(self.status()["servers"]) == 9 - server, 30), "it did not join")
+        require(self.becomes_healthy(6), self.waits())
+        self.deploy("q", QUEUE)
+        self.call("move", {"connector": "q", "to": "s4"}).check()
+        holders = sorted(self.fragment("q")["copies"])
+        require(holders == ["s4", "s5", "s6"], holders)
+        for item in 1, 2, 3:
+            self.put("q/in", "writer", item, item).check()
 
     def signal_all(self, number: int) -> None:
         for server in self.running():

@@ -3,7 +3,8 @@
 
 Its site is cut off, and with it from the catalog. Its two followers restart, one after the other, and catch up. Then
 its leader is killed. With `--way return` the leader is killed at once and comes back, and what is measured is
-the moment at which the healthy leader hands the shard back to it. `--control` has no cut.
+the moment at which the healthy leader hands the shard back to it. `--rest` is the seconds that
+pass after the cut, after that kill, and after the change of leader. `--control` has no cut.
 """
 
 import threading
@@ -16,7 +17,7 @@ COPIES = 0, 3, 6
 
 
 def case() -> Verdict:
-    args = options(way=("failover", "return"), control=False)
+    args = options(way=("failover", "return"), rest=6, control=False)
     with Sites(size=7, heap="256m") as cluster:
         cluster.deploy("yard", QUEUE, '[{nodes: "*", site: a, durability: site}]')
         cluster.await_health()
@@ -25,6 +26,7 @@ def case() -> Verdict:
         followers = [copy for copy in COPIES if copy != home]
         if not args.control:
             cluster.partition("a", "b,c")
+        time.sleep(args.rest)
         served: list[float] = []
         over = threading.Event()
 
@@ -48,6 +50,7 @@ def case() -> Verdict:
                 time.sleep(4)
         else:
             cluster.stop(home, "kill")
+            time.sleep(args.rest)
         writer = background(write)
         try:
             require(until(lambda: len(served) > 3, 20), "the queue did not serve")
@@ -57,6 +60,7 @@ def case() -> Verdict:
                 before = terms(home)
                 restart(home)
                 require(until(lambda: terms(home) > before, 30), "the shard was not handed back")
+            time.sleep(args.rest)
             count = len(served)
             until(lambda: len(served) > count + 10, 10)
             ended = now()

@@ -12,40 +12,24 @@ block, whose files keep their birth times.
 import signal
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from backups import LATER, BackedUp
+from cluster import Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False, together=False, blocks=False, tries=1)
 ALL = range(6)
-LATER = [3, 4, 5]
 
 
 def case() -> Verdict:
     with BackedUp(heap="256m") as cluster:
-
-        def launch(servers: list[int]) -> None:
-            for server in servers:
-                cluster.launch(server, SEEDS, "--machine", f"m{server}")
-
-        launch(SEEDS)
-        require(cluster.becomes_healthy(3), cluster.waits())
-        cluster.servers += cluster.servers
-        for server in reversed(LATER):
-            launch([server])
-            require(until(lambda: len(cluster.status()["servers"]) == 9 - server, 30), "it did not join")
-        require(cluster.becomes_healthy(6), cluster.waits())
-        cluster.deploy("q", QUEUE)
-        cluster.call("move", {"connector": "q", "to": "s4"}).check()
+        cluster.grow_around_queue()
         folder, holders = f"groups/shard-{cluster.fragment('q')['shard']}", set(cluster.fragment("q")["copies"])
-        for item in 1, 2, 3:
-            cluster.put("q/in", "w", item, item).check()
         time.sleep(1)
         cluster.back_up("backup")
         require(cluster.becomes_healthy(6), cluster.waits())
         cluster.call("move", {"connector": "q", "to": "s1"}).check()
         others = [cluster.fragment("q")["copies"], cluster.status()["catalog"]["copies"]]
         say(f"the old shard is on {sorted(holders)}; the new one and the catalog on {others}")
-        require(holders == {"s4", "s5", "s6"} and all(len(holders & set(each)) < 2 for each in others), "bad places")
+        require(all(len(holders & set(each)) < 2 for each in others), "bad places")
         require(cluster.take("q/out", "early", 1).value == 1, "the first item did not come")
         cluster.stop_all()
         cluster.back_up("end")
@@ -57,8 +41,9 @@ def case() -> Verdict:
                 cluster.put_back("backup", server, folder if OPTIONS.control else "")
                 if OPTIONS.blocks:
                     cluster.reseal(server)
-            launch(first)
-            taken = [1, *cluster.race_for_queue(LATER[0], lambda: launch([s for s in ALL if s not in first]))]
+            cluster.launch_apart(first)
+            rest = [server for server in ALL if server not in first]
+            taken = [1, *cluster.race_for_queue(LATER[0], lambda: cluster.launch_apart(rest))]
             say(f"try {attempt}: items 1 to 4 were acknowledged, and {taken} taken")
             if taken != [1, 2, 3, 4]:
                 return False, f"{4 - len(set(taken))} lost and {len(taken) - len(set(taken))} doubled, in try {attempt}"

@@ -13,11 +13,10 @@ import time
 from pathlib import Path
 
 import cluster as library
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from backups import LATER, BackedUp
+from cluster import Verdict, options, require, run, say, until
 
 OPTIONS = options(way=("chown", "upgrade"), release="", control=False)
-LATER = [3, 4, 5]
 
 
 def case() -> Verdict:
@@ -25,24 +24,7 @@ def case() -> Verdict:
     if OPTIONS.release:
         library.TIDELOCK = Path(OPTIONS.release) / "bin/tidelock"
     with BackedUp(heap="256m") as cluster:
-
-        def launch(*servers: int) -> None:
-            for server in servers:
-                cluster.launch(server, SEEDS, "--machine", f"m{server}")
-
-        launch(*SEEDS)
-        require(cluster.becomes_healthy(3), cluster.waits())
-        cluster.servers += cluster.servers
-        for server in reversed(LATER):
-            launch(server)
-            require(until(lambda: len(cluster.status()["servers"]) == 9 - server, 30), "it did not join")
-        require(cluster.becomes_healthy(6), cluster.waits())
-        cluster.deploy("q", QUEUE)
-        cluster.call("move", {"connector": "q", "to": "s4"}).check()
-        holders = sorted(cluster.fragment("q")["copies"])
-        require(holders == ["s4", "s5", "s6"], holders)
-        for item in 1, 2, 3:
-            cluster.put("q/in", "writer", item, item).check()
+        cluster.grow_around_queue()
         time.sleep(2)
         cluster.stop_all()
         if OPTIONS.way == "upgrade" and not OPTIONS.control:
@@ -50,7 +32,7 @@ def case() -> Verdict:
         for server in LATER:
             if OPTIONS.way == "chown" and not OPTIONS.control:
                 subprocess.run(["chown", "-R", str(os.getuid()), cluster.servers[server].data], check=True)
-            launch(server)
+            cluster.launch_apart([server])
         require(until(lambda: cluster.status(3).get("servers"), 40), "s4 did not start")
         got, last = cluster.drain("q/out", via=3, patience=20)
         say([wait for wait in cluster.waits(3) if "backup" in wait], last)

@@ -10,8 +10,12 @@
 asks the catalog's servers once, and does not wait for them. It then knows what the last leader knew, so no part runs that was not running already. A shard that starts from backups
 has no serving leader, and waits as before. So does one whose answering copies were all put back.
 
+[A later fix](absent-server-vouches-for-backups.md) made the notes stricter, and dropped that one question.
+
 **Rejected on paper.** Counting the 3 s from the server's start. Disks that were rolled back would get less time than they had, and a return comes too soon after the start.
 
 **Cost.** Four small calls a second for each copy, while the view is unconfirmed. Such a failover still spends 0.3 s on asking: it took 0.4 to 0.5 s in all.
 
 **Test.** `RestoreTest.aShardThatIsBeingServedChangesItsLeaderWithoutWaitingForTheCatalog`, in which the wait has no end.
+
+**The script.** A model reviewer found that it had lost a sleep of 6 s. The history does not show where that was, so `--rest` now puts 6 s at each place where time could matter. It passes with and without them.

@@ -13,7 +13,7 @@
 **All three servers.** Another independent model tester put back all three of the shard's servers, and started them before the catalog's (`faults/restored_servers_run_part_that_left.py`). Their files are then those of
 a restart while the catalog is down, through which a shard must run. Always waiting for the catalog would have broken that promise.
 
-But a file that was copied has a new birth time, which no tool can set. `catalog.seal` holds that of the view. If no copy's seal fits, the shard waits for most of the catalog's servers, and `status` says so.
+But a file that was copied has a new birth time, which no tool can set. `catalog.seal` holds that of the view. If [too few](absent-server-vouches-for-backups.md) copies' seals fit, the shard waits for most of the catalog's servers, and `status` says so.
 It costs one more small write at each save of the view. The first version used the change time, and so took a folder for a backup after `chown` or an upgrade (`faults/touched_folders_wait_for_catalog.py`, by a third
 independent model tester; `SealTest`).
 

@@ -107,7 +107,7 @@ final class RunningMember implements Member {
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         Duration catalogPatience = config.timing().catalogPatience();
-        service = new RecentService(calls, catalogPatience.multipliedBy(2));
+        service = new RecentService(calls, view, follower, catalogPatience.multipliedBy(2));
         bearings = new Bearings(self.id(), calls, view, follower, service, catalogPatience);
         Distances distances = new Distances(self, calls);
         directory = new CatalogDirectory(view, leaders, copies, follower, distances);
@@ -125,7 +125,7 @@ final class RunningMember implements Member {
         new Queries(copies, this::fault).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Regrouping(self.id(), copies, view).serve(calls);
-        service.start(view, leaders, copies, follower);
+        service.start(leaders, copies);
         clock.start(view, leaders, copies);
         steward.start();
         pieces.register(steward::close);

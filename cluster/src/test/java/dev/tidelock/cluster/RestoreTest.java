@@ -28,9 +28,11 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders that are put back from a backup, beside others that are newer. */
@@ -308,6 +310,48 @@ class RestoreTest {
                 cluster.start(SERVERS);
             }
 
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    /** The first three servers have the catalog. */
+    @ParameterizedTest
+    @CsvSource({"a1 b1 c1 d1 d2 d3, true", "a1 b1 c1 d1 d2 d3, false", "a1 d1 d2 d3, true"})
+    void oneServerThatWasAwayDoesNotVouchForTwoThatWerePutBack(String names, boolean restarts) throws IOException {
+        Duration patience = Duration.ofMillis(200);
+        String[] servers = names.split(" ", -1);
+        String[] others = Stream.of(servers).filter(id -> !id.startsWith("d")).toArray(String[]::new);
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
+            cluster.giveUpOnTheCatalogAfter(patience);
+            cluster.start(servers);
+            cluster.awaitWhole();
+            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
+            put(cluster, "queue", 1);
+            for (String server : List.of("d1", "d2", "d3")) {
+                TestCluster.await(() -> cluster.member(server).directory().connectors(), known -> known.size() == 1);
+                awaitSeal(cluster, server);
+            }
+            int shard = cluster.shardOf("queue", "in").id();
+            cluster.crash(others);
+            for (String server : List.of("d2", "d3")) {
+                cluster.stop(server);
+                TestCluster.copy(cluster.folder(server), backupOf(server, ""));
+                putBack(cluster, server, "");
+            }
+            if (restarts) {
+                cluster.stop("d1");
+                cluster.start("d1");
+            }
+            TestCluster.await(() -> cluster.member("d1").sawServed(shard), seen -> !seen);
+
+            cluster.start("d2", "d3");
+
+            TestCluster.await(
+                    () -> String.valueOf(cluster.shardOf("queue", "in").waitingFor()),
+                    reason -> reason.contains("the catalog's servers"));
+            Waiting.sleep(patience.multipliedBy(5));
+            assertThat(cluster.members()).allMatch(member -> member.leadership(shard) == null);
+            cluster.start(others);
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
     }

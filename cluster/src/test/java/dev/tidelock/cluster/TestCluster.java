@@ -111,7 +111,11 @@ final class TestCluster implements AutoCloseable {
 
     /** From every later start on, a shard that waits for the catalog's servers does so for good. */
     void neverGiveUpOnTheCatalog() {
-        timing = new MemberConfig.Timing(timing.replaceAfter(), timing.returnAfter(), NEVER, timing.replication());
+        giveUpOnTheCatalogAfter(NEVER);
+    }
+
+    void giveUpOnTheCatalogAfter(Duration patience) {
+        timing = new MemberConfig.Timing(timing.replaceAfter(), timing.returnAfter(), patience, timing.replication());
     }
 
     /** The server's next start is on another port. */

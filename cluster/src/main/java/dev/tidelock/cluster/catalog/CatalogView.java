@@ -37,6 +37,7 @@ public final class CatalogView {
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
+    private volatile long confirmedNanos;
     // Guarded by this.
     private Edition edition = new Edition(Catalog.EMPTY, Deadline.after(Duration.ZERO));
 
@@ -74,7 +75,14 @@ public final class CatalogView {
         return confirmed;
     }
 
-    public void confirm() {
+    /** A server that was paused or cut off for longer may have missed as much as one that was down. */
+    public boolean confirmedWithin(Duration span) {
+        return confirmed && System.nanoTime() - confirmedNanos < span.toNanos();
+    }
+
+    /** @param askedNanos when the catalog's leader was asked, since its answer may have lain unread through a pause */
+    public void confirm(long askedNanos) {
+        confirmedNanos = askedNanos;
         confirmed = true;
     }
 

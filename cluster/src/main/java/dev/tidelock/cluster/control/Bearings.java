@@ -10,7 +10,6 @@ import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -18,10 +17,11 @@ import java.util.stream.Stream;
 /**
  * Brings the view up to date before a shard whose leader has just started serves. The view may be from the same backup as the
  * copy, and so not show that a part has left. Most of the catalog's servers would know. A shard must restart without them too,
- * and then goes by a copy whose folder was not {@linkplain DataFolder#isPutBack put back}.
+ * and then goes by its own copies, if at least half of their folders were not {@linkplain DataFolder#isPutBack put back}. One of
+ * three is too few, since that server may have been away while the other two let a part go. The same holds for the catalog's.
  *
  * <p>A disk that was rolled back whole does not look put back, so the catalog's servers get some time to start. A shard that
- * {@linkplain RecentService was served} moments ago has given them that, and only asks them once.
+ * {@linkplain RecentService was served} moments ago has given them that.
  */
 public final class Bearings {
     private static final Method<Boolean, Boolean> IS_PUT_BACK = new Method<>("put-back", Boolean.class, Boolean.class);
@@ -54,12 +54,20 @@ public final class Bearings {
 
     /** See {@link dev.tidelock.cluster.shard.Copy.CatchUp}. */
     public void take(int shard, BooleanSupplier wanted, Runnable then) {
+        Runnable serve = () -> {
+            service.begin(shard);
+            then.run();
+        };
+        if (service.isKnownHere(shard)) {
+            serve.run();
+            return;
+        }
         List<String> copies = view.get().copies(shard);
         Deadline patience = Deadline.after(catalogPatience);
         var _ = calls.background(() -> {
             Set<String> heard = new HashSet<>(Set.of(self));
             for (Duration timeout = Follower.REFRESH_TIMEOUT;
-                    wanted.getAsBoolean() && !view.confirmed();
+                    wanted.getAsBoolean() && !service.isKnownHere(shard);
                     timeout = Follower.FETCH_TIMEOUT) {
                 List<String> catalog = view.get().copies(Shard.CATALOG);
                 heard.addAll(follower.fetchFrom(
@@ -70,29 +78,32 @@ public final class Bearings {
                         timeout));
                 // A later view may have come, in which the catalog has other servers.
                 catalog = view.get().copies(Shard.CATALOG);
-                List<String> answered = copies.stream().filter(heard::contains).toList();
-                if (2 * catalog.stream().filter(heard::contains).count() > catalog.size()) {
-                    break;
-                }
-                boolean waitedEnough = patience.passed() && (heard.size() > 1 || copies.size() == 1);
-                if ((waitedEnough || service.isKnown(shard, answered)) && followIntact(answered)) {
+                if (heard.containsAll(catalog)
+                        || followIntact(catalog, heard)
+                        || service.follow(shard, among(copies, heard))
+                        || (patience.passed() && followIntact(copies, heard))) {
                     break;
                 }
                 Waiting.sleep(Follower.MIN_RETRY);
             }
-            then.run();
+            if (wanted.getAsBoolean()) {
+                serve.run();
+            }
         });
     }
 
-    /** Takes the views of those servers whose folders are their own, and returns whether there is one. */
-    private boolean followIntact(List<String> servers) {
-        List<String> intact = calls
-                .answers(servers, server -> calls.call(server, IS_PUT_BACK, true, Follower.REFRESH_TIMEOUT))
-                .entrySet()
-                .stream()
-                .filter(answer -> !answer.getValue())
-                .map(Map.Entry::getKey)
-                .toList();
-        return !follower.fetchFrom(intact, Follower.FETCH_TIMEOUT).isEmpty();
+    /** Takes the views of a group's servers whose folders are their own, and returns whether every majority has one of them. */
+    private boolean followIntact(List<String> group, Set<String> heard) {
+        List<String> answered = among(group, heard);
+        if (2 * answered.size() <= group.size()) {
+            return false;
+        }
+        Set<String> intact = follower.fetchFromEach(
+                answered, server -> !calls.call(server, IS_PUT_BACK, true, Follower.FETCH_TIMEOUT));
+        return 2 * intact.size() >= group.size();
+    }
+
+    private static List<String> among(List<String> servers, Set<String> heard) {
+        return servers.stream().filter(heard::contains).toList();
     }
 }

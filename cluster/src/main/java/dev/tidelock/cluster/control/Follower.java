@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,8 +166,9 @@ public final class Follower {
         }
         Pace pace = Pace.of(heartbeat(), view.get());
         Deadline rest = Deadline.after(pace.period());
+        long askedNanos = System.nanoTime();
         update(version -> calls.call(leader, Roster.BEAT, heartbeat(version), pace.timeout()));
-        view.confirm();
+        view.confirm(askedNanos);
         Waiting.sleep(rest.left());
     }
 
@@ -227,6 +230,14 @@ public final class Follower {
                     return true;
                 })
                 .keySet();
+    }
+
+    /** As {@link #fetchFrom}, but only from the servers that first pass a test, which may call them. */
+    Set<String> fetchFromEach(Collection<String> servers, Predicate<String> test) {
+        return fetchFrom(
+                Maps.filterValues(calls.answers(servers, test::test), Boolean::booleanValue)
+                        .keySet(),
+                FETCH_TIMEOUT);
     }
 
     /** See {@link dev.tidelock.cluster.Directory#refresh}. */

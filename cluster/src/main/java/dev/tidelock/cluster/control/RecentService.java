@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
- * Tells a change of leader from the start of a shard. A shard counts as served lately only once this server has the view by
- * which its leader served it, so that the next leader knows no less.
+ * Tells a change of leader from the start of a shard. It knows whether this server's view was lately good enough to serve the
+ * shard by: the catalog confirmed it, or it is that of a serving leader whose own was. What has lapsed is not renewed by leading,
+ * since a leader that wakes from a pause takes itself for one.
  */
 public final class RecentService {
     private static final Duration PAUSE = Duration.ofMillis(250);
@@ -26,22 +28,26 @@ public final class RecentService {
     private static final Method<Integer, Boolean> WAS_SERVED = new Method<>("was-served", Integer.class, Boolean.class);
 
     private final Calls calls;
+    private final CatalogView view;
+    private final Follower follower;
     private final Duration lately;
     private final Map<Integer, Deadline> recentUntil = new ConcurrentHashMap<>();
 
-    public RecentService(Calls calls, Duration lately) {
+    public RecentService(Calls calls, CatalogView view, Follower follower, Duration lately) {
         this.calls = calls;
+        this.view = view;
+        this.follower = follower;
         this.lately = lately;
     }
 
-    /** Watches in the background until the server stops. It sends nothing while the view is confirmed. */
-    public void start(CatalogView view, Leaders leaders, Copies copies, Follower follower) {
+    /** Watches in the background until the server stops. It sends nothing while the catalog's leader answers. */
+    public void start(Leaders leaders, Copies copies) {
         calls.serve(WAS_SERVED, this::isKnownHere);
         var _ = calls.background(() -> {
             while (!Waiting.stopping()) {
-                copies.led().forEach(this::note);
-                if (!view.confirmed()) {
-                    var _ = calls.answers(copies.held(), shard -> watch(shard, leaders, follower));
+                copies.led().forEach(shard -> renewIf(shard, () -> isKnownHere(shard)));
+                if (!view.confirmedWithin(lately.dividedBy(2))) {
+                    var _ = calls.answers(copies.held(), shard -> renewIf(shard, () -> followLeader(shard, leaders)));
                 }
                 Waiting.sleep(PAUSE);
             }
@@ -50,28 +56,32 @@ public final class RecentService {
 
     public boolean isKnownHere(int shard) {
         Deadline until = recentUntil.get(shard);
-        return until != null && !until.passed();
+        return view.confirmedWithin(lately) || (until != null && !until.passed());
     }
 
-    /** Whether it is known here, or to one of the servers. The caller must take their views. */
-    boolean isKnown(int shard, List<String> servers) {
-        return isKnownHere(shard)
-                || calls.answers(servers, server -> calls.call(server, WAS_SERVED, shard, Follower.REFRESH_TIMEOUT))
-                        .containsValue(true);
-    }
-
-    private boolean watch(int shard, Leaders leaders, Follower follower) {
-        String leader = shard == Shard.CATALOG ? null : leaders.leader(shard);
-        boolean served = leader != null
-                && leaders.confirmedWithin(shard, FRESH_CLAIM)
-                && !follower.fetchFrom(List.of(leader), Follower.FETCH_TIMEOUT).isEmpty();
-        if (served) {
-            note(shard);
-        }
-        return served;
-    }
-
-    private void note(int shard) {
+    /** This server has taken its {@link Bearings}, and is about to serve. */
+    void begin(int shard) {
         recentUntil.put(shard, Deadline.after(lately));
+    }
+
+    /** Takes the views of those servers to which it is known, and returns whether there is one. */
+    boolean follow(int shard, List<String> servers) {
+        return !follower.fetchFromEach(servers, server -> calls.call(server, WAS_SERVED, shard, Follower.FETCH_TIMEOUT))
+                .isEmpty();
+    }
+
+    private boolean followLeader(int shard, Leaders leaders) {
+        String leader = shard == Shard.CATALOG ? null : leaders.leader(shard);
+        return leader != null && leaders.confirmedWithin(shard, FRESH_CLAIM) && follow(shard, List.of(leader));
+    }
+
+    private boolean renewIf(int shard, BooleanSupplier served) {
+        // Counted from before the question, since this server may stand still after it.
+        Deadline until = Deadline.after(lately);
+        boolean renews = served.getAsBoolean();
+        if (renews) {
+            recentUntil.put(shard, until);
+        }
+        return renews;
     }
 }

@@ -41,7 +41,10 @@ public final class Copy implements LocalCopy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    /** Takes later views from a shard's copies and the catalog's, until enough have answered or it is no longer wanted. It does not block. */
+    /**
+     * Takes later views from a shard's copies and the catalog's, until enough have answered or it is no longer wanted. It does not
+     * block, and goes on in the caller's thread if the view is recent enough already.
+     */
     public interface CatchUp {
         void from(int shard, BooleanSupplier wanted, Runnable then);
     }
@@ -299,12 +302,8 @@ public final class Copy implements LocalCopy {
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
             waiting = next;
-            if (context.view().confirmed()) {
-                serve(next);
-            } else {
-                takingBearings = true;
-                context.catchUp().from(shard, () -> next.equals(waiting), () -> serve(next));
-            }
+            takingBearings = true;
+            context.catchUp().from(shard, () -> next.equals(waiting), () -> serve(next));
         }
 
         private synchronized void serve(EngineHost next) {

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * When a server saves its view of the catalog. Which copies to run is saved before they start. What runs on them is
@@ -23,17 +24,17 @@ final class Saves {
     private final String self;
     private final LongSupplier clockNanos;
     private long savedVersion;
-    private long seenVersion;
+    private Catalog seen;
     private boolean planned;
     private long dueNanos;
     private long restedNanos;
     private boolean partsChanged;
 
-    Saves(String self, long savedVersion, LongSupplier clockNanos) {
+    Saves(String self, Catalog saved, LongSupplier clockNanos) {
         this.self = self;
-        this.savedVersion = savedVersion;
         this.clockNanos = clockNanos;
-        seenVersion = savedVersion;
+        savedVersion = saved.version();
+        seen = saved;
         dueNanos = clockNanos.getAsLong();
         restedNanos = dueNanos;
     }
@@ -50,18 +51,22 @@ final class Saves {
             dueNanos =
                     now + Math.max(0, dueNanos - now) + Waiting.anyUpTo(spread).toNanos();
         }
-        boolean news = catalog.version() > seenVersion;
+        boolean news = catalog.version() > seen.version();
         partsChanged = partsChanged || (news && hasCopies && changesParts(catalog));
-        seenVersion = catalog.version();
+        seen = catalog;
         return now - dueNanos >= 0
                 || (partsChanged && now - restedNanos >= 0)
                 || (news && (savedVersion == 0 || hasNewDuties(catalog)));
     }
 
+    /** A part that has left counts too, or a copy that is put back would run it again. */
     private boolean changesParts(Catalog catalog) {
         return catalog.deployments().rows().values().stream()
-                .filter(row -> row.stamp() > seenVersion)
-                .flatMap(row -> row.value().layout().shards().stream())
+                .filter(row -> row.stamp() > seen.version())
+                .map(row -> row.value())
+                .flatMap(now -> Stream.concat(
+                        Stream.of(now), Stream.ofNullable(seen.deployments().get(now.name()))))
+                .flatMap(deployment -> deployment.layout().shards().stream())
                 .anyMatch(shard -> catalog.copies(shard).contains(self));
     }
 

@@ -71,7 +71,7 @@ public final class Steward implements AutoCloseable {
         this.leaders = leaders;
         this.gauges = gauges;
         handovers = new Handovers(self, copies, warmUps, config.timing().returnAfter());
-        saves = new Saves(self, view.get().version(), System::nanoTime);
+        saves = new Saves(self, view.get(), System::nanoTime);
     }
 
     public void start() {

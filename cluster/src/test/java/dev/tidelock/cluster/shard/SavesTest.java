@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ class SavesTest {
     @Test
     void aChangeAfterALongCalmIsSavedByAFewServersEachSecondAndByAllInTheEnd() {
         List<Saves> waiting = new ArrayList<>(IntStream.range(0, 1000)
-                .mapToObj(i -> new Saves("s" + i, saved.version(), clockNanos::get))
+                .mapToObj(i -> new Saves("s" + i, saved, clockNanos::get))
                 .toList());
         clockNanos.addAndGet(Duration.ofHours(1).toNanos());
         Catalog changed = Catalogs.edited(
@@ -37,13 +39,26 @@ class SavesTest {
     }
 
     @Test
+    void aPartThatHasLeftIsSavedAtOnce() {
+        Layout here = Catalogs.layout(7, 1);
+        Catalog before = Catalogs.edited(saved, edit -> {
+            edit.put(Shard.of(1, "a", false, "s1", List.of("s1")));
+            edit.put(Shard.of(2, "a", false, "s2", List.of("s2")));
+            edit.put(new Deployment("q", Deployment.Stage.RUNNING, here, null));
+        });
+        Catalog after = Catalogs.edited(
+                before, edit -> edit.put(new Deployment("q", Deployment.Stage.RUNNING, here.moved(1, 2), null)));
+
+        assertThat(new Saves("s1", before, clockNanos::get).isDue(after, true)).isTrue();
+    }
+
+    @Test
     void theFirstViewAndANewDutyAreSavedAtOnce() {
         Catalog given = Catalogs.edited(saved, edit -> edit.put(Shard.of(1, "a", false, "s1", List.of("s1"))));
 
-        assertThat(new Saves("s0", 0, clockNanos::get).isDue(saved, false)).isTrue();
-        assertThat(new Saves("s1", saved.version(), clockNanos::get).isDue(given, false))
+        assertThat(new Saves("s0", Catalog.EMPTY, clockNanos::get).isDue(saved, false))
                 .isTrue();
-        assertThat(new Saves("s1", given.version(), clockNanos::get).isDue(given, true))
-                .isFalse();
+        assertThat(new Saves("s1", saved, clockNanos::get).isDue(given, false)).isTrue();
+        assertThat(new Saves("s1", given, clockNanos::get).isDue(given, true)).isFalse();
     }
 }
