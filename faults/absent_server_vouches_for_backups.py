@@ -26,7 +26,7 @@ def case() -> Verdict:
         require(until(lambda: cluster.fragment("q").get("server") == "s4", 20), "s4 does not lead")
         cluster.fail(OPTIONS.fault, AWAY)
         require(until(lambda: cluster.call("move", {"connector": "q", "to": "s1"}).ok, 30), "it did not move")
-        say("the new shard and the catalog:", cluster.fragment("q")["copies"], cluster.status()["catalog"]["copies"])
+        say("new shard and catalog:", cluster.fragment("q")["copies"], cluster.status()["catalog"]["copies"])
         require(cluster.take("q/out", "early", 1).value == 1, "the first item did not come")
         for server in *SEEDS, *PARTNERS:
             cluster.stop(server)

@@ -25,7 +25,7 @@ def case() -> Verdict:
         error = 60 if args.way == "one" else -600
         with clock_ahead(0 if args.control else error):
             cluster.up().check()
-        require(until(lambda: cluster.leader("m1", "younger") == 2, 40), "s3 did not lead again")
+        require(until(lambda: cluster.fragment("m1", "younger")["server"] == "s3", 40), "s3 did not lead again")
         return older_go_first(cluster)
 
 

@@ -37,7 +37,7 @@ def case() -> Verdict:
         save_late_put(cluster)
         cluster.stop_all(signal.SIGKILL)
         start(after, 0)
-        require(until(lambda: cluster.leader("m1", "younger") == 2, 40), "s3 did not lead again")
+        require(until(lambda: cluster.fragment("m1", "younger")["server"] == "s3", 40), "s3 did not lead again")
         return older_go_first(cluster)
 
 

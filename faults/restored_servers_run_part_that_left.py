@@ -13,7 +13,7 @@ import signal
 import time
 
 from backups import LATER, BackedUp
-from cluster import Verdict, options, require, run, say, until
+from cluster import Verdict, options, require, run, say
 
 OPTIONS = options(control=False, together=False, blocks=False, tries=1)
 ALL = range(6)

@@ -13,7 +13,7 @@ The queue ran on its old shard again: one item doubled, one lost.
 | A leader that woke from a pause noted that its shard [was being served](restarted-copy-waits-for-catalog.md), and so could its followers. | A leader only renews a note that has not lapsed, and a follower takes one only from a leader that has one. |
 | A server saved its view at once if a part came to its shard, but at leisure if one left. | `Saves` looks at the layout before, too. |
 
-The script shows the first and the third. The others were found by reading.
+The script shows the first and the third. The others come from the tester's leads and from reading. A crash 1.5 s after the move did not show the last on servers.
 
 **Cost.** While the catalog is out of reach, a shard that has had no leader for 6 s waits 3 s more, even if no server restarted, and each copy makes eight small calls a second. With one folder put back and another
 server away, such a shard waits for the catalog. A failover there no longer asks the catalog's servers: it took 0.1 s, and 0.4 s before.

@@ -25,3 +25,5 @@ So a server whose clock is over 0.1 s from the shared time saves the difference,
 **Still open** (`--way all`). If every server is down at once, the time starts again from one server's clock. Should that have been set back behind the saved dates, each shard counts from its own latest, and the
 order between shards is lost. That was so before, but now one such clock brings it to all shards if its server starts first, and to none otherwise.
 Saving an upper bound of the shared time would end it, but would make right clocks jump at each start. It was not tried, for lack of time.
+
+The fix also caused two open bugs, [in a cut-off site](fast-clock-spreads-in-cut-site.md) and [after a clock is corrected](old-clock-error-reorders-writers.md).
