@@ -34,7 +34,7 @@ def case() -> Verdict:
             cluster.put_back("backup", server)
         cluster.launch_apart(PARTNERS)
         if OPTIONS.fault == "pause":
-            require(until(lambda: all("servers" in cluster.status(server) for server in PARTNERS), 30), "they did not start")
+            require(until(lambda: all("servers" in cluster.status(each) for each in PARTNERS), 30), "no start")
             cluster.signal_all(signal.SIGCONT)
         else:
             cluster.launch_apart([AWAY])
