@@ -65,5 +65,9 @@ a test suite, that server died. It held two connectors' compiled patterns (85 MB
 
 **Fixed.** The catalog's leader reserved no room for the expressions that its trial start holds, though the server that checked the deploy had. No test shows this alone.
 
-**Open.** A deploy overlooks clients that hold up to a tenth of the heap, even beside full shards. It [no longer borrows](deploy-beside-items-kills-server.md) from those. `CommonsTest.aDeployIsNotChecked…` is expected to fail.
-Without the loan, or with a smaller one, [a lone deploy](lone-deploy-waits-for-itself.md) within the stated limits is refused. The shards can also grow while their room is lent.
+**Fixed.** A deploy overlooked clients that held up to a tenth of the heap, even beside full shards. They now count like its request, for up to four times what the shards hold (`CommonsTest.aDeployIsNotChecked…HaveFilled`).
+So beside such shards, the largest deploy is smaller by what those clients hold.
+
+**Open.** That was not enough to be sure. No server died in three more runs, one of them with `--late`, but full collections left up to 242, 234 and 224 MB of the 256. What filled the heap then was not determined.
+So the soak of all loads is `manual` in `cases.txt`, and only its smaller mixes are `fixed`. Beside [what is not reserved](#the-loads-together), the shards can grow while a deploy has borrowed their room.
+`CommonsTest.aDeployIsNotChecked…MayStillFill` shows that, and is expected to fail. Without the loan, or with a smaller one, [a lone deploy](lone-deploy-waits-for-itself.md) within the stated limits is refused.

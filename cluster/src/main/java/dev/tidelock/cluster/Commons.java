@@ -20,7 +20,7 @@ public final class Commons {
     /** What an idle server takes. */
     private static final long BASE_BYTES = 24 << 20;
 
-    /** Deploys' requests lie in the shards' half. For each byte that the shards hold, so many of theirs lose that room. */
+    /** What a stage overlooks lies in the shards' half. For each byte that the shards hold, so many lose that room. */
     private static final int OUSTED_PER_HELD_BYTE = 4;
 
     /** What the shards do not lend for each byte that they hold, since logs and leaders' stores have it too. */
@@ -109,7 +109,7 @@ public final class Commons {
     private synchronized long roomBytes(long heldBytes) {
         long spareBytes = (heapBytes - connectorBytes) / 2 - KEPT_PER_HELD_BYTE * heldBytes;
         return Math.min(workBytes(), sizeBytes() + Math.max(0, spareBytes))
-                - Math.min(requestBytes, OUSTED_PER_HELD_BYTE * heldBytes);
+                - Math.min(usedBytes.get() - rivalBytes(), OUSTED_PER_HELD_BYTE * heldBytes);
     }
 
     private synchronized ClusterException noRoom(long bytes, long heldBytes) {

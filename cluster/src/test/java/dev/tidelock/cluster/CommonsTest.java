@@ -20,7 +20,6 @@ class CommonsTest {
         assertThat(commons.allowed(1000)).isEqualTo(250);
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void aDeployIsNotCheckedInRoomThatTheShardsHaveFilled() {
         long connectorBytes = 42 * MEBIBYTE;
@@ -29,7 +28,18 @@ class CommonsTest {
         var _ = commons.watchShards(() -> shardBytes);
         commons.count(25 * MEBIBYTE);
 
-        long inAllBytes = commons.work(83 * MEBIBYTE, () -> (25 + 83) * MEBIBYTE + connectorBytes + shardBytes);
+        assertThatThrownBy(() -> commons.work(83 * MEBIBYTE, () -> true))
+                .hasFieldOrPropertyWithValue("kind", ClusterException.Kind.REFUSED)
+                .hasMessageContaining("58 MiB");
+        assertThat(commons.work(58 * MEBIBYTE, () -> true)).isTrue();
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aDeployIsNotCheckedInRoomThatTheShardsMayStillFill() {
+        long shardsShareBytes = 128 * MEBIBYTE;
+
+        long inAllBytes = commons.work(140 * MEBIBYTE, () -> 140 * MEBIBYTE + shardsShareBytes);
 
         assertThatThrownBy(() -> assertThat(inAllBytes).isLessThanOrEqualTo(256 * MEBIBYTE))
                 .isInstanceOf(AssertionError.class);
