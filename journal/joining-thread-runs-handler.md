@@ -12,6 +12,6 @@ Handlers that waited for each other could hang for the same reason, since they r
 
 **Set aside.** One relay for all waiters would wake them only after handlers that were attached later, and such a handler may wait for them. Letting the turn last until the handlers end would have left them on unknown threads.
 
-**Cost.** A wait that blocks, and an `Async` handler, each make three more small objects.
+**Cost.** A wait that blocks, and an `Async` handler, each make a few more small objects.
 
 **Test.** `UnsharedFutureTest.handlersRunInOrderBeside`.

@@ -200,13 +200,6 @@ final class Completions {
         }
 
         @Override
-        void relaysTo(CompletableFuture<T> relay) {
-            if (!isDone()) {
-                change(all -> all.add(relay));
-            }
-        }
-
-        @Override
         public T join() {
             beginWait();
             try {

@@ -18,9 +18,6 @@ import java.util.function.Function;
  * run any that are left. Here such threads deal only with a relay, which has none.
  */
 abstract class UnsharedFuture<T> extends CompletableFuture<T> {
-    /** Hears of a future that this one will complete, though the JDK has no link to it. */
-    abstract void relaysTo(CompletableFuture<T> relay);
-
     @Override
     public T join() {
         if (!isDone()) {
@@ -62,23 +59,32 @@ abstract class UnsharedFuture<T> extends CompletableFuture<T> {
         return anyOf(this, givenUp).handle((value, error) -> true);
     }
 
-    /** One for each handler, so that the completing thread also hands each to its executor. */
+    /**
+     * One for each handler, so that the completing thread also hands each to its executor. The JDK links it to this future,
+     * and so completes a long chain without recursion.
+     */
     private CompletableFuture<T> relay() {
-        CompletableFuture<T> relay = new CompletableFuture<>() {
+        CompletableFuture<Boolean> maker = new CompletableFuture<>() {
             @Override
             public <U> CompletableFuture<U> newIncompleteFuture() {
-                return UnsharedFuture.this.newIncompleteFuture();
+                return new Relay<>();
             }
         };
-        relaysTo(relay);
-        var unused = whenComplete((value, error) -> {
-            if (error == null) {
-                relay.complete(value);
-            } else {
-                relay.completeExceptionally(error);
-            }
-        });
-        return relay;
+        maker.complete(true);
+        return maker.thenCompose(made -> this);
+    }
+
+    /** Its stages are like this future's own. */
+    private final class Relay<R> extends CompletableFuture<R> {
+        @Override
+        public <U> CompletableFuture<U> newIncompleteFuture() {
+            return UnsharedFuture.this.newIncompleteFuture();
+        }
+    }
+
+    /** The error that this future ended with, or null. A relay would wrap it. */
+    private Throwable ownError() {
+        return handle((value, error) -> error).join();
     }
 
     private static <U> CompletionStage<U> relayOf(CompletionStage<U> stage) {
@@ -128,44 +134,44 @@ abstract class UnsharedFuture<T> extends CompletableFuture<T> {
 
     @Override
     public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
-        return relay().whenCompleteAsync(action);
+        return relay().whenCompleteAsync((value, error) -> action.accept(value, ownError()));
     }
 
     @Override
     public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action, Executor executor) {
-        return relay().whenCompleteAsync(action, executor);
+        return relay().whenCompleteAsync((value, error) -> action.accept(value, ownError()), executor);
     }
 
     @Override
     public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action) {
-        return relay().handleAsync(action);
+        return relay().handleAsync((value, error) -> action.apply(value, ownError()));
     }
 
     @Override
     public <U> CompletableFuture<U> handleAsync(
             BiFunction<? super T, Throwable, ? extends U> action, Executor executor) {
-        return relay().handleAsync(action, executor);
+        return relay().handleAsync((value, error) -> action.apply(value, ownError()), executor);
     }
 
     @Override
     public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action) {
-        return relay().exceptionallyAsync(action);
+        return relay().exceptionallyAsync(error -> action.apply(ownError()));
     }
 
     @Override
     public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action, Executor executor) {
-        return relay().exceptionallyAsync(action, executor);
+        return relay().exceptionallyAsync(error -> action.apply(ownError()), executor);
     }
 
     @Override
     public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action) {
-        return relay().exceptionallyComposeAsync(action);
+        return relay().exceptionallyComposeAsync(error -> action.apply(ownError()));
     }
 
     @Override
     public CompletableFuture<T> exceptionallyComposeAsync(
             Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
-        return relay().exceptionallyComposeAsync(action, executor);
+        return relay().exceptionallyComposeAsync(error -> action.apply(ownError()), executor);
     }
 
     @Override

@@ -96,6 +96,19 @@ class UnsharedFutureTest extends ClientFixture {
     }
 
     @Test
+    void aFailurePassesDownALongChainOfAsyncStages() {
+        CompletableFuture<Outcome> take = reader.takeAsync();
+        CompletableFuture<Outcome> last = take;
+        for (int count = 0; count < 20_000; count++) {
+            last = last.thenApplyAsync(taken -> taken);
+        }
+
+        take.cancel(true);
+
+        assertThat(last).isCompletedExceptionally();
+    }
+
+    @Test
     void aMinimalStageDoesNotHideAHandlersWait() {
         CompletableFuture<Outcome> first = reader.takeAsync();
         CompletableFuture<Outcome> second = reader.takeAsync();
