@@ -8,4 +8,6 @@
 
 **Fix.** `Completions.take`. A joined future goes at once only if the joiner is the session's latest handler. Otherwise the search finds it when the later handler has ended, or waits for the joiner.
 
+An independent model tester found that a few such joins then waited 100 ms for the search, so a join that must wait now asks for one. That tester also found [a hang](joined-batch-under-lock.md).
+
 **Test.** `UnsharedFutureTest.alsoIfAHandlerJoinsThemOneAfterAnother`.

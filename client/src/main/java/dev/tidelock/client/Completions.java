@@ -99,9 +99,12 @@ final class Completions {
 
     private void watch(long afterMillis) {
         if (!due.isEmpty() && !watching.getAndSet(true)) {
-            CompletableFuture.delayedExecutor(afterMillis, TimeUnit.MILLISECONDS, Futures.POOL)
-                    .execute(() -> look(afterMillis));
+            after(afterMillis).execute(() -> look(afterMillis));
         }
+    }
+
+    private static Executor after(long millis) {
+        return CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Futures.POOL);
     }
 
     private void look(long afterMillis) {
@@ -120,6 +123,8 @@ final class Completions {
     /** As {@link #takeAwaited}, for a wait that is known. While a later handler runs, it is left to the search. */
     private synchronized boolean take(Answer answer, Thread waiter) {
         if (!waiter.equals(handlers.peekLast())) {
+            // The search may have become rare by now.
+            after(FIRST_LOOK_MILLIS).execute(() -> tellAwaited(takeAwaited()));
             return false;
         }
         due.remove(answer);

@@ -64,6 +64,10 @@ abstract class UnsharedFuture<T> extends CompletableFuture<T> {
      * and so completes a long chain without recursion.
      */
     private CompletableFuture<T> relay() {
+        return relay(this);
+    }
+
+    private <R> CompletableFuture<R> relay(CompletableFuture<R> source) {
         CompletableFuture<Boolean> maker = new CompletableFuture<>() {
             @Override
             public <U> CompletableFuture<U> newIncompleteFuture() {
@@ -71,7 +75,13 @@ abstract class UnsharedFuture<T> extends CompletableFuture<T> {
             }
         };
         maker.complete(true);
-        return maker.thenCompose(made -> this);
+        return maker.thenCompose(made -> source);
+    }
+
+    /** One relay for both, since the one that loses may last long, and must keep nothing. */
+    @SuppressWarnings("unchecked") // Its value is that of one of them.
+    private <R> CompletableFuture<R> either(CompletionStage<? extends R> one, CompletionStage<? extends R> other) {
+        return (CompletableFuture<R>) relay(anyOf(one.toCompletableFuture(), other.toCompletableFuture()));
     }
 
     /** Its stages are like this future's own. */
@@ -213,33 +223,33 @@ abstract class UnsharedFuture<T> extends CompletableFuture<T> {
     @Override
     public <U> CompletableFuture<U> applyToEitherAsync(
             CompletionStage<? extends T> other, Function<? super T, U> action) {
-        return relay().applyToEitherAsync(relayOf(other), action);
+        return either(this, other).thenApplyAsync(action);
     }
 
     @Override
     public <U> CompletableFuture<U> applyToEitherAsync(
             CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
-        return relay().applyToEitherAsync(relayOf(other), action, executor);
+        return either(this, other).thenApplyAsync(action, executor);
     }
 
     @Override
     public CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
-        return relay().acceptEitherAsync(relayOf(other), action);
+        return either(this, other).thenAcceptAsync(action);
     }
 
     @Override
     public CompletableFuture<Void> acceptEitherAsync(
             CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
-        return relay().acceptEitherAsync(relayOf(other), action, executor);
+        return either(this, other).thenAcceptAsync(action, executor);
     }
 
     @Override
     public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
-        return relay().runAfterEitherAsync(relayOf(other), action);
+        return either(this, other).thenRunAsync(action);
     }
 
     @Override
     public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
-        return relay().runAfterEitherAsync(relayOf(other), action, executor);
+        return either(this, other).thenRunAsync(action, executor);
     }
 }

@@ -86,6 +86,18 @@ class UnsharedFutureTest extends ClientFixture {
     }
 
     @Test
+    void norDoesAnAsyncStageThatAnotherFutureHasWon() {
+        CompletableFuture<Outcome> stop = reader.takeAsync();
+        CompletableFuture<Outcome> other = new CompletableFuture<>();
+        CompletableFuture<Void> either = stop.acceptEitherAsync(other, outcome -> {});
+
+        other.cancel(true);
+
+        assertThat(either).isCompletedExceptionally();
+        assertThat(stop.getNumberOfDependents()).isZero();
+    }
+
+    @Test
     void anAsyncHandlerHearsOfACancellationAsItIs() {
         CompletableFuture<Outcome> take = reader.takeAsync();
         CompletableFuture<Throwable> heard = take.handleAsync((taken, error) -> error);

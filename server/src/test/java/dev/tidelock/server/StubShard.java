@@ -236,6 +236,11 @@ final class StubShard implements Leadership, Engine {
     public void attach(Host host) {}
 
     @Override
+    public boolean canBeReason(String connector) {
+        return false;
+    }
+
+    @Override
     public boolean isBehind() {
         return false;
     }

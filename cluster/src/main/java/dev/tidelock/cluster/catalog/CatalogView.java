@@ -80,7 +80,7 @@ public final class CatalogView {
         return confirmed && System.nanoTime() - confirmedNanos < span.toNanos();
     }
 
-    /** @param askedNanos when the catalog's leader was asked, since its answer may have lain unread through a pause */
+    /** It counts from when the catalog's leader was asked, since its answer may have lain unread through a pause. */
     public void confirm(long askedNanos) {
         confirmedNanos = askedNanos;
         confirmed = true;
