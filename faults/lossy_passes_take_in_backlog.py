@@ -5,6 +5,7 @@ The `lossy` is fed at site b and read at site a, where readers of another port o
 each of `--clients` streams sends 65,536 takes with a timeout of 0. One take then goes to the `lossy`'s port, at its
 leader. From 3 s later, items are put one by one. The take must get the first. With `--control` the polls go to
 another connector.
+With `--known` the reader has polled through that server before.
 """
 
 import time
@@ -32,7 +33,7 @@ def hang_up() -> None:
 
 
 def case() -> Verdict:
-    args = options(control=False, clients=120)
+    args = options(control=False, known=False, clients=120)
     with Cluster(heap="1g") as c, ProcessPoolExecutor(1, get_context("spawn")) as apart:
         c.await_health()
         c.call("balancer", {"on": False}).check()
@@ -40,9 +41,11 @@ def case() -> Verdict:
         c.deploy("other", "(in, out) { sync(in, out) }", c.site_of(0))
         home, writer = c.leader("feed", "tap"), Client(c, "feed/src", "writer", c.leader("feed", "src"))
         writer.put(0, 10).check()
+        if args.known:
+            c.ask(home, "feed/tap", 1, 0).result()
         apart.submit(poll, c.servers[home].address, "other/out" if args.control else "feed/out", args.clients).result()
         time.sleep(1)
-        sent, take = now(), c.ask(home, "feed/tap", 1, 60)
+        sent, take = now(), c.ask(home, "feed/tap", 1 + args.known, 60)
         time.sleep(3)
         put_at: dict[int, float] = {}
         while not take.done() and now() < sent + 30:

@@ -8,6 +8,10 @@
 
 **Fix.** A frame follows all earlier requests of the connectors that have a port whose absence can be a step's reason (`Engine.canBeReason`).
 
+**Still open.** The script as the tester wrote it loses one item in place of 22, in seven runs of nine. Its take is the first of its name through that server, and after so long a wait it must pass the inbox again to show its generation.
+A put's frame gets in between. With `--known`, six runs of six lose nothing. A first guess was that the take and the frame met in one turn, but the engine sees a take at once.
+To end it, a take would have to count before it has shown that it was not replaced, or keep its place in the inbox. Neither was built. Release 0.2.0 loses nothing there, and serves nothing for 60 s.
+
 **Set aside.** A frame that followed every request would let any flood stall all steps across shards. Frames mix connectors, so they cannot take their connector's turn.
 
 **Cost.** While a connector with a `lossy` or a priority is flooded, its neighbours' steps across shards wait, as in 0.2.0. That is a known issue.
