@@ -1,20 +1,16 @@
-# A failover shut a split buffer that had places
+# A failover shuts a split buffer that has places
 
-**Found by** an independent model tester of restores. Release 0.2.0 has it too.
+**Still open.** Found by an independent model tester of restores. Release 0.2.0 has it too.
 
-**How it showed.** A buffer's reading end was on a shard that was out of reach. Puts went on completing, until the writing end's shard failed over or restarted.
-From then on all were refused, with three of six places free. That breaks promise 5: the step waited for a part that it did not need.
+**How it shows.** A buffer's reading end is on a shard that is out of reach. Puts go on completing, until the writing end's shard fails over or restarts.
+From then on all are refused, with three of six places free, until the other shard is back. That breaks promise 5: the step waits for a part that it does not need. No item is lost.
 
-**Cause.** The writing half kept its credit only in memory. It cannot work that out, since it does not know how many items the reader has taken.
+**Cause.** The writing half keeps its credit only in memory. It cannot work that out, since it does not know how many items the reader has taken.
 
-**Fix.** It logs each new credit (`Effect.Credit`). The reading half grants only places that it has saved as free, and a new deployment starts with no credit, so no buffer is overfilled.
+**An attempt that was undone** (21632522). The writing half logged each new credit, so that a new leader filled the free places before it had heard the reading half.
+That passed the tests below. But a saved credit is wrong once either shard has been put back from a backup, and the writing half cannot tell that from a failover until the halves talk.
+Meanwhile it [acknowledged puts that were never delivered, or overfilled the buffer](restored-buffer-swallows-puts.md). That is worse than a wait.
 
-That alone would have hidden a loss. A writing half that is put back from a backup gives its new items numbers that the reading half already has, and would then drop them
-as delivered. So the effect also says how far items may have been sent, which advances only while the halves agree. A half that finds them out of step gives up its credit, and `status` names the connector as before.
+**Not tried.** Using the saved credit only after the link has been down for a second. The loss would remain whenever the other shard starts later than that.
 
-**Tests.** `SplitBufferTest`; `faults/restart_shuts_split_buffer.py`, also with `--fault restart`.
-
-**Cost.** Format 4 has one more effect, of a few bytes for each buffer in a turn that uses it. A take that frees a place makes the writing end's shard log a record, unless another comes within 15 ms.
-After a shard is put back from a backup, puts can complete before the halves have talked. If they disagree, those items are lost with the connector's others.
-
-**Limits.** The writing half knows only of places that it was told of, and saves them within 15 ms and a commit. Folders of earlier releases have no credit until the halves first talk.
+**Tests.** `faults/restart_shuts_split_buffer.py`, also with `--fault restart`, and `SplitBufferTest.itFillsTheFreePlacesAndNoMore` are expected to fail.

@@ -45,7 +45,7 @@ abstract sealed class BufferHalf {
         return false;
     }
 
-    /** Whether the other half last spoke of items that this one never sent, or lacked some that it had confirmed. */
+    /** Whether the other half last spoke of items that this one never wrote, or lacked some that it had confirmed. */
     boolean isOutOfStep() {
         return false;
     }
@@ -58,11 +58,7 @@ abstract sealed class BufferHalf {
         end.region.send(peer, message);
     }
 
-    /**
-     * Keeps each item until the reading half has saved it. Its credit is saved, so a new leader takes items before it has
-     * heard that half. Those become sendable only once the halves agree: if this shard was put back from a backup, they
-     * may have the numbers of others that the reading half got long ago.
-     */
+    /** Keeps each item until the reading half has saved it. */
     static final class Writing extends BufferHalf {
         private static final long BYTES_IN_FLIGHT = 8L << 20;
 
@@ -82,7 +78,7 @@ abstract sealed class BufferHalf {
         private Writing(BufferEnd end, ItemWindow window) {
             super(end, end.buffer.readerShard());
             this.window = window;
-            saved = end.store.credit().sendable();
+            saved = end.store.items().end();
         }
 
         @Override
@@ -94,12 +90,9 @@ abstract sealed class BufferHalf {
 
         @Override
         void report() {
-            if (heard && end.region.part.isAlive()) {
-                save(end.store.credit().limit(), end.store.items().end());
-            }
-            long sendable = end.store.credit().sendable();
+            long written = end.store.items().end();
             context.afterCommit(() -> {
-                saved = sendable;
+                saved = written;
                 context.closing.add(this::sendSaved);
             });
         }
@@ -111,19 +104,14 @@ abstract sealed class BufferHalf {
 
         @Override
         boolean hasWayOut() {
-            return heard
-                    && !paused
-                    && end.store.credit().limit() > end.store.items().end();
+            return heard && !paused && end.credit > end.store.items().end();
         }
 
         void receive(Messages.Credit credit) {
-            Effect.Credit known = end.store.credit();
-            outOfStep = credit.getReceived() > known.sendable()
+            outOfStep = credit.getReceived() > end.store.items().end()
                     || credit.getReceived() < end.store.items().start();
             if (outOfStep) {
                 // One of the two leaders is deposed and has yet to hear of it, or its shard has lost what it had saved.
-                save(0, known.sendable());
-                end.lane.refresh();
                 return;
             }
             if (credit.getReceived() > end.store.items().start()) {
@@ -135,13 +123,10 @@ abstract sealed class BufferHalf {
             if (!heard) {
                 heard = true;
                 sent = credit.getReceived();
-                if (known.sendable() < end.store.items().end()) {
-                    changed();
-                }
-            } else if (credit.getLimit() > known.limit()) {
-                end.noteFreed(credit.getLimit() - known.limit());
+            } else if (credit.getLimit() > end.credit) {
+                end.noteFreed(credit.getLimit() - end.credit);
             }
-            save(credit.getLimit(), known.sendable());
+            end.credit = credit.getLimit();
             paused = credit.getPaused();
             end.region.roomChanged();
             end.weigh();
@@ -149,13 +134,6 @@ abstract sealed class BufferHalf {
             end.region.part.noteActivity();
             window.offerRoom();
             sendSaved();
-        }
-
-        private void save(long limit, long sendable) {
-            Effect.Credit credit = new Effect.Credit(end.store.index(), limit, sendable);
-            if (!credit.equals(end.store.credit())) {
-                end.region.part.write(credit);
-            }
         }
 
         private void sendSaved() {

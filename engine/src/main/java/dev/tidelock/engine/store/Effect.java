@@ -119,14 +119,6 @@ public sealed interface Effect {
     record Delivered(int end, long index) implements Effect {}
 
     /**
-     * What the writing half of a split buffer may do.
-     *
-     * @param limit the other half has places for the items below this index
-     * @param sendable no item from this index on has been sent
-     */
-    record Credit(int end, long limit, long sendable) implements Effect {}
-
-    /**
      * A share of a run is held until its decision. {@code route} leads from the coordinator to this shard. It is written
      * again if it binds a take that came late.
      */

@@ -22,7 +22,6 @@ public final class EndStore {
     private final Sharing sharing;
     private final End.Kind kind;
     private @Nullable Value content;
-    private Effect.@Nullable Credit credit;
 
     /** The first of {@link #ledgers}, which at most ports is the only one. A look-up costs three cache misses. */
     private @Nullable Ledger first;
@@ -93,11 +92,6 @@ public final class EndStore {
         return items;
     }
 
-    /** Of a split buffer's writing half. One that has saved none has no places, and may have sent all its items. */
-    public Effect.Credit credit() {
-        return credit == null ? new Effect.Credit(index, 0, items.end()) : credit;
-    }
-
     public @Nullable Value content() {
         return content;
     }
@@ -133,9 +127,6 @@ public final class EndStore {
                 for (long item = items.start(); item < items.end(); item++) {
                     out.accept(new Effect.Append(index, items.at(item)));
                 }
-                if (credit != null) {
-                    out.accept(credit);
-                }
             }
             case CELL -> out.accept(new Effect.Use(index, 0, 0, 0, content, null));
         }
@@ -163,10 +154,6 @@ public final class EndStore {
         ledgers.remove(lane);
         generations().forget(lane);
         first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();
-    }
-
-    void setCredit(Effect.Credit next) {
-        credit = next;
     }
 
     void use(Effect.Use use) {

@@ -49,9 +49,8 @@ public final class Format {
     static final int STEPS = 28;
     static final int BUNDLE = 29;
     static final int PINNED_GENERATION = 30;
-    static final int CREDIT = 31;
-    static final int RETURNS = 32;
-    static final int SHARED_GENERATION = 33;
+    static final int RETURNS = 31;
+    static final int SHARED_GENERATION = 32;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

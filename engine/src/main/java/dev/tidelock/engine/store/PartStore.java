@@ -142,7 +142,6 @@ public final class PartStore {
                 ends.get(withdraw.end()).ledger(withdraw.lane()).withdraw(withdraw);
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
-            case Effect.Credit credit -> ends.get(credit.end()).setCredit(credit);
             case Effect.Prepare prepare -> {
                 if (prepared.put(prepare.round(), prepare) == null) {
                     marks.put(Coordinator.of(prepare.round()), prepare.round());

@@ -56,7 +56,6 @@ public final class RecordWriter {
                     || effect instanceof Effect.Tombstone
                     || effect instanceof Effect.Since
                     || effect instanceof Effect.Bundle
-                    || effect instanceof Effect.Credit
                     || effect instanceof Effect.Returns
                     || effect instanceof Effect.Steps) {
                 version = Format.GENERATIONS_VERSION;
@@ -118,7 +117,6 @@ public final class RecordWriter {
                 value(append.value());
             }
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
-            case Effect.Credit credit -> numbers(Format.CREDIT, credit.end(), credit.limit(), credit.sendable());
             case Effect.Prepare prepare -> prepare(prepare);
             case Effect.Resolve resolve -> {
                 round(Format.RESOLVE, resolve.round());

@@ -70,7 +70,6 @@ final class Samples {
                 new Effect.Generation(OUT, 9, 12, 1),
                 new Effect.Tombstone(OUT, Long.MIN_VALUE, -12),
                 new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L),
-                new Effect.Credit(PUSH, 9, 2),
                 new Effect.Steps(5_000_000_000L),
                 new Effect.Returns(true));
     }
