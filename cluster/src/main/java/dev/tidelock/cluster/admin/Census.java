@@ -194,15 +194,16 @@ final class Census {
 
     private Status.ServerStatus status(Enrolment enrolment) {
         Server server = enrolment.server();
+        Queries.Survey survey = surveys.get(server.id());
         return new Status.ServerStatus(
                 server.id(),
                 server.site(),
                 server.machine(),
                 server.address(),
                 server.http(),
-                surveys.containsKey(server.id()),
+                survey != null,
                 enrolment.state().name().toLowerCase(Locale.ROOT),
-                enrolment.version());
+                survey == null ? enrolment.version() : survey.release());
     }
 
     private Status.ShardStatus status(Shard shard) {

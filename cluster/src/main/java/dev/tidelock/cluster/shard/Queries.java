@@ -9,6 +9,7 @@ import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Release;
 import dev.tidelock.model.Value;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,11 +56,13 @@ public final class Queries {
      * A server's copies, and the buffers at the shards it leads.
      *
      * @param fault why it turns all clients away, in words that follow "which"
+     * @param release the one that it runs, which the catalog learns only while it has a leader
      */
     public record Survey(
             List<CopyReport> copies,
             List<Fill> fills,
-            @Nullable String fault) {}
+            @Nullable String fault,
+            String release) {}
 
     /**
      * The items in a whole buffer, or in one half of a split one.
@@ -122,7 +125,8 @@ public final class Queries {
                     calls.answers(led, this::fills).values().stream()
                             .flatMap(List::stream)
                             .toList(),
-                    fault.get().orElse(null));
+                    fault.get().orElse(null),
+                    Release.VERSION);
         });
     }
 

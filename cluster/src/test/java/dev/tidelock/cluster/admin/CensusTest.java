@@ -2,6 +2,7 @@ package dev.tidelock.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.shard.CopyReport;
@@ -58,8 +59,18 @@ class CensusTest {
         assertThat(census.laterThanOldFolders(SHARD)).isEmpty();
     }
 
+    @Test
+    void aServerThatAnswersHasItsOwnReleaseAndASilentOneThatOfTheCatalog() {
+        Census census = new Census(
+                Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
+                Map.of("s0", survey(false, OLD, 100), "s1", survey(false, OLD, 100)));
+        assertThat(census.status("s0", List.of(), false).servers())
+                .extracting(Status.ServerStatus::version)
+                .containsExactly("0.3.0", "0.3.0", "0.2.0");
+    }
+
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
-        var none = new Queries.Survey(List.of(), List.of(), null);
+        var none = new Queries.Survey(List.of(), List.of(), null, "0.3.0");
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -71,7 +82,7 @@ class CensusTest {
     }
 
     private static Census census(List<String> leadersMembers, long thirdLogBytes) {
-        return census(leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of(), null));
+        return census(leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of(), null, "0.3.0"));
     }
 
     private static Census census(List<String> leadersMembers, long thirdLogBytes, Queries.Survey dropped) {
@@ -86,6 +97,6 @@ class CensusTest {
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
         var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, false, null);
-        return new Queries.Survey(List.of(copy), List.of(), null);
+        return new Queries.Survey(List.of(copy), List.of(), null, "0.3.0");
     }
 }
