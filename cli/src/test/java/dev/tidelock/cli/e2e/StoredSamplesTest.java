@@ -1,6 +1,7 @@
 package dev.tidelock.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -135,6 +137,17 @@ class StoredSamplesTest {
         }
     }
 
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aRepeatGetsItsOutcomeThoughAnEarlierReleaseUndeployedItsConnector() throws IOException, InterruptedException {
+        Path sample = Installation.home().resolve("cli/src/test/resources/stored/0.2.0.tar.xz");
+        try (TestCluster started = TestCluster.start(Layout.onFreePorts(3), directory -> unpack(sample, directory))) {
+            cluster = started;
+            Reply repeat = call("take", request("gone-log/out", "old", 1));
+            assertThatThrownBy(() -> assertThat(repeat.status()).isEqualTo(200)).isInstanceOf(AssertionError.class);
+        }
+    }
+
     private static void unpack(Path sample, Path directory) throws IOException, InterruptedException {
         Process tar = new ProcessBuilder("tar", "-C", directory.toString(), "-xJf", sample.toString()).start();
         assertThat(tar.waitFor()).as("tar, which needs xz").isZero();
@@ -205,7 +218,7 @@ class StoredSamplesTest {
         }
     }
 
-    /** An undeployed connector's outcomes can be asked for only once its name has been deployed again. */
+    /** If an earlier release undeployed a connector, its outcomes can be asked for only once it is deployed again. */
     private void outcomesRepeat(boolean ofUndeployedToo) throws IOException, InterruptedException {
         Map<String, String> connectorOfStep = new HashMap<>();
         for (Outcome outcome : kept) {
