@@ -29,7 +29,7 @@ final class Opening<T> extends CompletableFuture<T> {
 
     private void hand(T result) {
         if (!decided.getAndSet(true) && !super.complete(result)) {
-            var unused = session.close();
+            session.callOff();
         }
     }
 
@@ -52,7 +52,7 @@ final class Opening<T> extends CompletableFuture<T> {
         if (decided.getAndSet(true)) {
             return false;
         }
-        var unused = session.close();
+        session.callOff();
         return true;
     }
 }

@@ -71,7 +71,9 @@ final class Session implements Link.Listener {
     private boolean hasTimeouts;
     private boolean cancelWanted;
     private boolean forgetSent;
-    private boolean closedUnopened;
+    /** Whether it was closed before any caller had it. */
+    private boolean calledOff;
+
     private boolean leaveSent;
     private boolean leaveAnswered;
     /** Whether {@code close} has nothing more to say of {@code done}. */
@@ -248,11 +250,17 @@ final class Session implements Link.Listener {
     synchronized CompletableFuture<Void> close() {
         if (!isClosing() && failure == null) {
             closingSinceTick = ticks;
-            closedUnopened = firstSeq == 0;
+            calledOff |= firstSeq == 0;
             done.sendAgain();
             cancel();
         }
         return ended.thenRun(this::requireDoneSaved);
+    }
+
+    /** Closes a session that its caller will never get. It erases nothing, since the caller may be trying the name again. */
+    synchronized void callOff() {
+        calledOff = true;
+        var unused = close();
     }
 
     @Override
@@ -457,12 +465,12 @@ final class Session implements Link.Listener {
 
     /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
     private boolean mayForget() {
-        return options.forgetOnClose() && !closedUnopened && window.first() == window.next();
+        return options.forgetOnClose() && !calledOff && window.first() == window.next();
     }
 
     /**
      * The port keeps an unused name until it hears that its sessions have left. An opening may have reached it unanswered, so
-     * that goes on, unless it could end a later session. It erases nothing, since its caller may be trying the name again.
+     * that goes on, unless it could end a later session.
      */
     private boolean isLeaving() {
         boolean unused = firstSeq == 0 ? !resumes() : atOpen.getNextSeq() == 1 && window.next() == firstSeq;

@@ -113,7 +113,7 @@ public final class Tidelock implements AutoCloseable {
         try {
             return Futures.await(session.open(sessions));
         } catch (TidelockException e) {
-            var unused = session.close();
+            session.callOff();
             throw e;
         }
     }

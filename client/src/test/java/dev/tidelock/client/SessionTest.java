@@ -230,6 +230,17 @@ class SessionTest extends ClientFixture {
     }
 
     @Test
+    void norDoesOneThatHasOpenedOnItsWayToTheCaller() {
+        Session opened = connection.writer("queue/in", SessionOptions.throwaway()).session;
+
+        Opening.of(opened, new CompletableFuture<>()).cancel(false);
+        connection.close();
+
+        assertThat(cluster.requests()).noneMatch(Request::getForget);
+        assertThat(cluster.requests()).filteredOn(Request::getLeave).hasSize(1);
+    }
+
+    @Test
     void theNetworkThreadRefusesToBlock() {
         PortWriter writer = connection.writer("queue/in");
 
