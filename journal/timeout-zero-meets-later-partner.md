@@ -25,7 +25,7 @@ and `last_call_passes_older_writer --way far` passed in three runs of three.
 **Cost.** The servers share no clock, so a far partner that came less than a trip before the timeout counts as late, as it did in 0.2.0. A share is a few bytes longer for each request with a timeout.
 
 **What is left out.**
-- An end is in time if its lane has not been empty since the timeout, so the request may get a later item of a writer or buffer that had an earlier one for it. A cell has no lane, and is never late.
+- An end is in time if its lane has not been empty since the timeout, so the request may get a later item of a writer or buffer that had an earlier one for it. A cell has no lane, and is never late. That is a known issue, which `LatePartnersTest.norAValueThatACellGotLater` shows.
 - As in 0.2.0, a request behind an unsettled one of its own client cannot be refused yet, and may be served for 300 ms more.
 - After a stay in vain, a refusal whose commit takes over 300 ms is first heard as `unknown`, as is any outcome that is not saved 750 ms after the timeout.
 

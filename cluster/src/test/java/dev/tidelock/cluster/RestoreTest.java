@@ -1,6 +1,7 @@
 package dev.tidelock.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Membership;
@@ -320,24 +321,8 @@ class RestoreTest {
     void oneServerThatWasAwayDoesNotVouchForTwoThatWerePutBack(String names, boolean restarts) throws IOException {
         Duration patience = Duration.ofMillis(200);
         String[] servers = names.split(" ", -1);
-        String[] others = Stream.of(servers).filter(id -> !id.startsWith("d")).toArray(String[]::new);
         try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
-            cluster.giveUpOnTheCatalogAfter(patience);
-            cluster.start(servers);
-            cluster.awaitWhole();
-            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
-            put(cluster, "queue", 1);
-            for (String server : List.of("d1", "d2", "d3")) {
-                TestCluster.await(() -> cluster.member(server).directory().connectors(), known -> known.size() == 1);
-                awaitSeal(cluster, server);
-            }
-            int shard = cluster.shardOf("queue", "in").id();
-            cluster.crash(others);
-            for (String server : List.of("d2", "d3")) {
-                cluster.stop(server);
-                TestCluster.copy(cluster.folder(server), backupOf(server, ""));
-                putBack(cluster, server, "");
-            }
+            int shard = putBackTwoWithoutTheCatalog(cluster, servers, patience);
             if (restarts) {
                 cluster.stop("d1");
                 cluster.start("d1");
@@ -351,9 +336,49 @@ class RestoreTest {
                     reason -> reason.contains("the catalog's servers"));
             Waiting.sleep(patience.multipliedBy(5));
             assertThat(cluster.members()).allMatch(member -> member.leadership(shard) == null);
-            cluster.start(others);
+            cluster.start(beyondSiteD(servers));
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void norDoesOneThatHasJustSeenTheShardServed() throws IOException {
+        String[] servers = {"a1", "d1", "d2", "d3"};
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
+            int shard = putBackTwoWithoutTheCatalog(cluster, servers, Duration.ofMinutes(1));
+
+            cluster.start("d2", "d3");
+            Waiting.sleep(Duration.ofSeconds(3));
+
+            assumeThat(cluster.members()).allMatch(member -> member.leadership(shard) == null);
+        }
+    }
+
+    /** Leaves only d1 running, and returns the shard that it shares with d2 and d3. */
+    private int putBackTwoWithoutTheCatalog(TestCluster cluster, String[] servers, Duration patience)
+            throws IOException {
+        cluster.giveUpOnTheCatalogAfter(patience);
+        cluster.start(servers);
+        cluster.awaitWhole();
+        cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
+        put(cluster, "queue", 1);
+        for (String server : List.of("d1", "d2", "d3")) {
+            TestCluster.await(() -> cluster.member(server).directory().connectors(), known -> known.size() == 1);
+            awaitSeal(cluster, server);
+        }
+        int shard = cluster.shardOf("queue", "in").id();
+        cluster.crash(beyondSiteD(servers));
+        for (String server : List.of("d2", "d3")) {
+            cluster.stop(server);
+            TestCluster.copy(cluster.folder(server), backupOf(server, ""));
+            putBack(cluster, server, "");
+        }
+        return shard;
+    }
+
+    private static String[] beyondSiteD(String[] servers) {
+        return Stream.of(servers).filter(id -> !id.startsWith("d")).toArray(String[]::new);
     }
 
     @Test

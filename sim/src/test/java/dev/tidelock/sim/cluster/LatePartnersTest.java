@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,24 @@ class LatePartnersTest {
         cluster.run(1000);
 
         assertThat(reader.hears()).containsExactly("1 refused");
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void norAValueThatACellGotLater() {
+        Lockstep cluster = new Lockstep(MERGER.replace("sync(near", "variable(near"), "out=0 near=0 far=1");
+        Service reader = cluster.open("out");
+        Service near = cluster.open("near");
+        cluster.spread(500);
+        cluster.open("far").put(item(1));
+        cluster.run(1000);
+
+        reader.poll(0);
+        cluster.run(20);
+        near.put(item(2));
+        cluster.run(1000);
+
+        assumeThat(reader.taken).doesNotContain(item(2));
     }
 
     @Test
