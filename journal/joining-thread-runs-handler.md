@@ -12,10 +12,7 @@ Handlers that waited for each other could hang for the same reason, since they r
 
 **Set aside.** One relay for all waiters would wake them only after handlers that were attached later, and such a handler may wait for them. Letting the turn last until the handlers end would have left them on unknown threads.
 
-**Mended after a second independent model tester's attempt.** [Long chains](async-chain-never-fails.md). And the `…EitherAsync` forms left a relay on the future that lost, so they now share one (`norDoesAnAsyncStageThatAnotherFutureHasWon`).
-
-**Still open** (`faults/foreign_async_stage_runs_handler.py`, which that tester wrote; 0.2.0 has it too). If the library's future is the argument of `thenCombineAsync` on a future of the application's, the JDK links to it directly, and 34 to 36 of 600 items were lost.
-The relays cannot reach that. The JDK's only call is `toCompletableFuture`, and a relay from there would not be the future that callers cancel. Letting the turn wait for each handler's stage would not work for `thenCompose`, whose stage outlasts its handler. Neither was built.
+**Mended after a second independent model tester's attempt.** [Long chains](async-chain-never-fails.md). And the `…EitherAsync` forms left a relay on the future that lost, so they now share one (`norDoesAnAsyncStageThatAnotherFutureHasWon`). It also found [a way round the relays](foreign-async-stage-runs-handler.md).
 
 **Cost.** A wait that blocks, and an `Async` handler, each make a few more small objects.
 

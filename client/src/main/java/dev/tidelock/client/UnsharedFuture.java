@@ -10,6 +10,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A future whose handlers are run by the thread that completes it, and so are over when that call returns.
@@ -18,6 +20,29 @@ import java.util.function.Function;
  * run any that are left. Here such threads deal only with a relay, which has none.
  */
 abstract class UnsharedFuture<T> extends CompletableFuture<T> {
+    /** For the {@code Async} stages of other futures. They share it, so that those that have ended keep nothing here. */
+    private volatile @Nullable CompletableFuture<T> foreignRelay;
+
+    /** The JDK calls nothing else on the argument of a {@code thenCombineAsync}. All other callers need this very future. */
+    @Override
+    public CompletableFuture<T> toCompletableFuture() {
+        if (isDone() || !StackWalker.getInstance().walk(UnsharedFuture::attachesAsyncStage)) {
+            return this;
+        }
+        CompletableFuture<T> shared = foreignRelay;
+        if (shared == null) {
+            shared = relay();
+            foreignRelay = shared;
+        }
+        return shared;
+    }
+
+    private static boolean attachesAsyncStage(Stream<StackWalker.StackFrame> frames) {
+        return frames.skip(1)
+                .takeWhile(frame -> frame.getClassName().equals(CompletableFuture.class.getName()))
+                .anyMatch(frame -> frame.getMethodName().endsWith("Async"));
+    }
+
     @Override
     public T join() {
         if (!isDone()) {

@@ -25,7 +25,7 @@ class UnsharedFutureTest extends ClientFixture {
     private final PortWriter writer = connection.writer("queue/in", "crane");
 
     @ParameterizedTest
-    @ValueSource(strings = {"join", "get", "async"})
+    @ValueSource(strings = {"join", "get", "async", "foreign"})
     void handlersRunInOrderBeside(String other) {
         List<Long> handled = new CopyOnWriteArrayList<>();
         List<CompletableFuture<Outcome>> takes = new ArrayList<>();
@@ -40,6 +40,8 @@ class UnsharedFutureTest extends ClientFixture {
             stages.add(take.thenRun(() -> pause(3)));
             if (other.equals("async")) {
                 stages.add(take.thenRunAsync(() -> {}));
+            } else if (other.equals("foreign")) {
+                stages.add(CompletableFuture.completedFuture("settings").runAfterBothAsync(take, () -> {}));
             }
         }
 
@@ -95,6 +97,20 @@ class UnsharedFutureTest extends ClientFixture {
 
         assertThat(either).isCompletedExceptionally();
         assertThat(stop.getNumberOfDependents()).isZero();
+    }
+
+    @Test
+    void anotherFuturesAsyncStagesShareOneRelay() {
+        CompletableFuture<Outcome> stop = reader.takeAsync();
+
+        for (int count = 0; count < 100; count++) {
+            CompletableFuture<Outcome> other = new CompletableFuture<>();
+            var unused = other.acceptEitherAsync(stop, outcome -> {});
+            other.cancel(true);
+        }
+
+        assertThat(stop.getNumberOfDependents()).isOne();
+        assertThat(stop.toCompletableFuture()).isSameAs(stop);
     }
 
     @Test
