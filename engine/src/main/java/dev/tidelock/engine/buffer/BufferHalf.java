@@ -112,6 +112,8 @@ abstract sealed class BufferHalf {
                     || credit.getReceived() < end.store.items().start();
             if (outOfStep) {
                 // One of the two leaders is deposed and has yet to hear of it, or its shard has lost what it had saved.
+                end.credit = 0;
+                end.lane.refresh();
                 return;
             }
             if (credit.getReceived() > end.store.items().start()) {

@@ -56,6 +56,17 @@ class SplitBufferTest {
         assertThat(put("late", 5, 5).completions()).isZero();
     }
 
+    @Test
+    void norDoesOneThatRanOnWhileTheReadingHalfWasPutBack() throws IOException {
+        var backup = cluster.snapshot(1);
+        put("forgotten", 1, 1);
+        cluster.restore(1, backup);
+        cluster.run(500);
+
+        assertThat(cluster.host(0).engine.admin().report()).allMatch(PartReport::outOfStep);
+        assertThat(put("late", 2, 2).completions()).isZero();
+    }
+
     private Service put(String client, long first, long last) {
         Service writer = cluster.open("in", client);
         LongStream.rangeClosed(first, last).mapToObj(Service::item).forEach(writer::put);

@@ -1,0 +1,59 @@
+#!/usr/bin/env python3
+"""A buffer's ends are on two shards with no server in common. Every copy of the reading end's shard is put back from a
+backup, while the writing end's runs on. That costs what the shard did since. But a put that comes once `status` has
+named the connector is delivered or refused (B2). `--control` only restarts the reading end's servers."""
+
+import time
+
+from backups import LATER, SEEDS, BackedUp
+from cluster import QUEUE, Verdict, options, require, run, say, until
+from sites import Client, pins
+
+PUTS = 50
+
+
+def case() -> Verdict:
+    args = options(control=False)
+    with BackedUp(heap="256m") as c:
+
+        def launch(server: int) -> None:
+            c.launch(server, SEEDS, "--machine", f"m{server}", site="abcdef"[server])
+
+        for server in SEEDS:
+            launch(server)
+        require(c.becomes_healthy(3), c.waits())
+        c.servers += c.servers
+        for server in reversed(LATER):
+            launch(server)
+            require(until(lambda: len(c.status()["servers"]) == 9 - server, 30), "it did not join")
+        require(c.becomes_healthy(6), c.waits())
+        c.deploy("q", QUEUE, pins(a="in", d="out"))
+        writing, reading = c.fragment("q", "in"), c.fragment("q", "out")
+        holders = [c.index(server) for server in reading["copies"]]
+        require(len(set(holders) & set(map(c.index, writing["copies"]))) <= 1 and 0 not in holders, (writing, reading))
+        writer, reader = Client(c, "q/in", "writer", 0), Client(c, "q/out", "early", 0)
+        c.back_up("backup")
+        for item in range(3):
+            writer.put(item, 10).check()
+            reader.take(10).check()
+        time.sleep(1)
+        for server in holders:
+            c.stop(server)
+        for server in holders:
+            if not args.control:
+                c.put_back("backup", server, f"groups/shard-{reading['shard']}")
+            launch(server)
+        require(until(lambda: c.healthy() if args.control else " q" in "".join(c.waits()), 60), c.waits())
+        time.sleep(3)
+        say("status:", c.waits())
+
+        acknowledged = [item for item in range(100, 100 + PUTS) if writer.put(item, 0.2).ok]
+        items = c.drain("q/out", patience=10)[0]
+        lost = [item for item in acknowledged if item not in items]
+        if lost:
+            say("undeploy --force:", c.cli("undeploy", "q", "--force").out.strip())
+    return not lost, f"{len(lost)} of {len(acknowledged)} new acknowledged puts were never delivered"
+
+
+if __name__ == "__main__":
+    run(case)
