@@ -11,13 +11,18 @@ export function readKeptPuts(session: Session): Promise<(Completed | Refused)[]>
     let outcomes: (Completed | Refused)[] = [];
     let unanswered = 0;
     let waitedMs = 0;
+    let everOpened = false;
+    // The port counts this as a session of the name. If that is unused, it leaves once, and waits to be heard.
+    let leaving = false;
 
     const listener: Listener = {
       onOpened(opened: Opened): void {
         const firstSeq = toNumber(opened.done) + 1;
         outcomes = [];
         unanswered = toNumber(opened.nextSeq) - firstSeq;
-        link.send({ recall: { firstSeq, count: unanswered } });
+        leaving = !everOpened && toNumber(opened.nextSeq) === 1;
+        everOpened = true;
+        link.send({ recall: { firstSeq, count: unanswered }, leave: leaving, ping: leaving });
       },
       onResponse(response: Response): void {
         for (const run of response.completed) {
@@ -32,7 +37,7 @@ export function readKeptPuts(session: Session): Promise<(Completed | Refused)[]>
           if (typeof refused === "string") outcomes.push({ outcome: "refused", seq: toNumber(seq), reason: refused });
           unanswered--;
         }
-        if (unanswered === 0) {
+        if (unanswered === 0 && !(leaving && response.opened)) {
           stop();
           resolve(outcomes.sort((a, b) => a.seq - b.seq));
         }

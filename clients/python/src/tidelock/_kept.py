@@ -19,6 +19,8 @@ class KeptPuts:
         self._request: wire.Request | None = None
         self._outcomes: dict[int, Completed | Refused] = {}
         self._unanswered = 0
+        # The port counts this as a session of the name. If that is unused, it leaves once, and waits to be heard.
+        self._ever_opened = self._leaving = False
         self._ended: asyncio.Future[TidelockError | None] = asyncio.Future()
 
     async def read(self) -> list[Completed | Refused]:
@@ -38,7 +40,10 @@ class KeptPuts:
     def on_opened(self, opened: wire.Opened) -> None:
         self._outcomes.clear()
         self._unanswered = opened.next_seq - opened.done - 1
-        self._request = wire.Request(recall=wire.Recall(first_seq=opened.done + 1, count=self._unanswered))
+        self._leaving = not self._ever_opened and opened.next_seq == 1
+        self._ever_opened = True
+        recall = wire.Recall(first_seq=opened.done + 1, count=self._unanswered)
+        self._request = wire.Request(recall=recall, leave=self._leaving, ping=self._leaving)
         self._link.wake()
 
     def settled_through(self) -> int:
@@ -61,7 +66,7 @@ class KeptPuts:
             if answer.HasField("refused"):
                 self._outcomes[answer.seq] = Refused(answer.seq, answer.refused)
             self._unanswered -= 1
-        if self._unanswered == 0:
+        if self._unanswered == 0 and not (self._leaving and response.HasField("opened")):
             self.end(None)
 
     def end(self, error: TidelockError | None) -> None:

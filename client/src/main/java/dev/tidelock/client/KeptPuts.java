@@ -21,6 +21,10 @@ final class KeptPuts implements Link.Listener {
     private final SortedMap<Long, Outcome> outcomes = new TreeMap<>();
     private long unanswered;
     private long waitedMillis;
+    private boolean everOpened;
+
+    /** The port counts this as a session of the name. If that is unused, it says once that it leaves, and waits to be heard. */
+    private boolean leaving;
 
     KeptPuts(Servers servers, String port, String client) {
         this.servers = servers;
@@ -40,7 +44,11 @@ final class KeptPuts implements Link.Listener {
     public void onOpened(Opened opened) {
         outcomes.clear();
         unanswered = opened.getNextSeq() - opened.getDone() - 1;
+        leaving = !everOpened && opened.getNextSeq() == 1;
+        everOpened = true;
         link.send(Request.newBuilder()
+                .setLeave(leaving)
+                .setPing(leaving)
                 .setRecall(Recall.newBuilder().setFirstSeq(opened.getDone() + 1).setCount((int) unanswered))
                 .build());
     }
@@ -61,7 +69,7 @@ final class KeptPuts implements Link.Listener {
             }
             unanswered--;
         }
-        if (unanswered == 0) {
+        if (unanswered == 0 && !(leaving && response.hasOpened())) {
             stop();
             result.complete(List.copyOf(outcomes.values()));
         }

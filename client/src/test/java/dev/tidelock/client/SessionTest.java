@@ -241,6 +241,13 @@ class SessionTest extends ClientFixture {
     }
 
     @Test
+    void aReadingOfKeptOutcomesLeavesTheNameToo() {
+        assertThat(connection.writer("queue/in", "idle").keptOutcomes()).isEmpty();
+
+        assertThat(cluster.requests()).filteredOn(Request::getLeave).hasSize(1);
+    }
+
+    @Test
     void theNetworkThreadRefusesToBlock() {
         PortWriter writer = connection.writer("queue/in");
 
