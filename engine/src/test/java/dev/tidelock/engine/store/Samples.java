@@ -68,6 +68,7 @@ final class Samples {
                 new Effect.Bundle(OUT, 9, 7, 7, 1, 91, new Value(bundled.finish(), true)),
                 new Effect.Generation(IN, 0, Long.MAX_VALUE, 0),
                 new Effect.Generation(OUT, 9, 12, 1),
+                new Effect.Generation(OUT, 0, 13, 3),
                 new Effect.Tombstone(OUT, Long.MIN_VALUE, -12),
                 new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L),
                 new Effect.Steps(5_000_000_000L),

@@ -17,8 +17,7 @@ class UndatedLogTest {
     void aLogFromBeforeTheUpgradeIsGivenUpThoughItSeemsToMatch() {
         stage.play("group a b c; disk a" + DATED + "; disk b" + DATED + "; disk c 1 1");
 
-        assertThatThrownBy(() -> stage.play("start a b c; deliver; campaign a; deliver"))
-                .hasMessage("c has committed other entries than a");
+        assertThatThrownBy(() -> stage.play("start a b c; deliver")).hasMessage("c has committed other entries than a");
     }
 
     @ParameterizedTest(name = "the third log has the terms {0}")

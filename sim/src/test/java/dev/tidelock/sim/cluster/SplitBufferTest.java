@@ -31,6 +31,7 @@ class SplitBufferTest {
         }
 
         Service in = put("after", 4, 6);
+        assertThat(in.completions()).isLessThanOrEqualTo(2);
         assertThatThrownBy(() -> assertThat(in.completions()).isEqualTo(2)).isInstanceOf(AssertionError.class);
         cluster.host(1).paused = false;
         out.keepOpen(6);
