@@ -163,4 +163,36 @@ A third independent model reviewer read these, the restorations above among them
 | `near_step_starves_behind_far_ones` | The script is unchanged, but its row went from `fixed` to `open`. That is the price of [a later fix](kept-buffer-stalls-its-reader.md), and a known issue. |
 
 That reviewer then merged repeated set-up in five tests of `sim` and `cluster` and in fifteen fault scripts, with the same steps, waits and verdicts. Each passed, or failed as expected, in one run.
-Two scripts were also run against 0.2.0, and still fail there. Nobody else has read that change.
+Two scripts were also run against 0.2.0, and still fail there. The next reviewer checked that change.
+
+## From 36974966 to 579b1507
+
+A fourth independent model reviewer read these, and ran those that are marked so. Two cases of `OneInstantTest` became parameters, and no other test was removed.
+
+### Less strict
+
+| Test | What was lost | Now |
+|---|---|---|
+| `AbandonedHistoryTest.twoCopiesThatWentOnFromLongBefore…` (run) | The copies had to agree even while its bug showed. The days and the records are the same. | Not restored, since the old form fails: the copies differ, though each counts as caught up. That is the price of [a fix](upgrade-discards-two-copies.md), and a known issue. |
+| `memory_soak`, the two rows with all loads | They went from `fixed` to `manual`, so `faults/check fixed` leaves them out. The script is unchanged. | Not restored, since [a server died](unreserved-memory.md#how-much-is-live-open) in one run of six. That is a known issue. |
+| `SplitBufferTest.itFillsTheFreePlacesAndNoMore` (run) | As an expected failure, it also passed if the buffer was overfilled. | It bounds the puts again. That too few complete is the price of [undoing a fix](restart-shuts-split-buffer.md). |
+| `UndatedLogTest.aLogFromBeforeTheUpgrade…` (run) | The error could come at the start or at the election. | It must come at the start, to which the check has moved. |
+| The sample of format 4 (run) | It lacked the new code for a name with several pins. | It has that. |
+
+### As strict
+
+| Test | Verdict |
+|---|---|
+| `restarted_copy_waits_for_catalog` | Stricter. The rows with `--rest 0` are the old cases, and the others add pauses of 6 s under the same bound. |
+| `fast_clock_reorders_writers` | The same clocks, waits and verdict, now in `wrong_clocks.py`. |
+| `CommonsTest` (run) | Stricter. The old expected failure is asserted, with its exact boundary, and a new one has what is left. |
+| `ReusedNamesTest.aNameThatHasSettledNothing…` (run) | The old one relied on a closed session's name staying, which was a bug. The assertions are the same, and all come before the close that could free the name. |
+| `StoredSamplesTest` (run) | Only a new expected failure. The samples of released formats are untouched. |
+| The merged set-up of a70b1a4f: `DoubtTest` and `OneInstantTest` (both run), `OrderTest`, `CatalogMachineTest`, `RepairPlanTest` | The same connectors, placements, stalls and assertions. |
+| The merged set-up of daa4974e, in fifteen fault scripts | The same steps, sizes, waits and verdicts. Three scripts' writers have another name, and so has the one repeat among them. |
+| `restored_servers_run_part_that_left`, `touched_folders_wait_for_catalog` | Their set-up is shared, with the same steps and verdicts. |
+| `CensusTest`, `SavesTest`, `StubShard`, `Lockstep`, `TestCluster` | They follow signatures, or gain methods. |
+| Five rows of `cases.txt` that went from `open` to `fixed` | Stricter. Their scripts are unchanged. |
+| The other changed unit tests | Only new cases. |
+
+The audit, the clients' own tests and the planted bugs are unchanged. All 66 patches apply; they were not run.
