@@ -165,7 +165,7 @@ A third independent model reviewer read these, the restorations above among them
 That reviewer then merged repeated set-up in five tests of `sim` and `cluster` and in fifteen fault scripts, with the same steps, waits and verdicts. Each passed, or failed as expected, in one run.
 Two scripts were also run against 0.2.0, and still fail there. The next reviewer checked that change.
 
-## From 36974966 to 579b1507
+## From 36974966 to 8f0febb3
 
 A fourth independent model reviewer read these, and ran those that are marked so. Two cases of `OneInstantTest` became parameters, and no other test was removed.
 
