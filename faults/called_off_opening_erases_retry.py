@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """docs/clients.md: an opening whose future is cancelled "is called off", so it does nothing to the next attempt.
 
-A Java program cancels openings at about the moment when they are answered, and opens each again with the same
-throwaway options. Both puts of each second session must complete. With `--control` it draws a new name."""
+A Java program cancels openings at about the moment when they are answered, and opens each again under the same
+throwaway name. Both puts of each second session must complete. With `--control` it draws a new name."""
 
 from cluster import QUEUE, Cluster, Verdict, options, run
 from services import execute
@@ -12,7 +12,7 @@ SERVICE = """
     int retried = 0, ended = 0;
     long waitNanos = 20_000_000;
     for (int n = 0; n < 480; n++) {
-        var options = SessionOptions.throwaway();
+        var options = SessionOptions.throwaway("job" + n);
         var opening = cluster.writerAsync("q/in", options);
         java.util.concurrent.locks.LockSupport.parkNanos(waitNanos);
         boolean cancelled = opening.cancel(true);

@@ -200,7 +200,7 @@ export class Session implements Listener {
 
   end(error: TidelockError): void {
     if (this.failure) return;
-    this.failure = error;
+    this.failure = this.#forgetSent ? (this.#answers.gapError ?? error) : error;
     clearInterval(this.#timer);
     this.#link.stop();
     this.#answers.failAll(error);
@@ -283,7 +283,7 @@ export class Session implements Listener {
 
   #nextRequest(): Request | undefined {
     if (this.#forgetSent || !this.#link.isWritable()) return undefined;
-    if (this.isClosing && this.#mayForget()) {
+    if (!this.#isOpen && this.#mayForget()) {
       this.#forgetSent = true;
       return { forget: true };
     }
@@ -330,7 +330,9 @@ export class Session implements Listener {
 
   /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
   #mayForget(): boolean {
-    return this.settings.forgetOnClose && !this.#closedUnopened && this.window.operations.size === 0;
+    const stopped = this.#puts && this.#answers.gapError !== undefined && this.window.unsettled === 0;
+    const holdsNothing = this.window.operations.size === 0 || (stopped && this.#done.isSaved());
+    return this.settings.forgetOnClose && !this.#closedUnopened && holdsNothing;
   }
 
   /**

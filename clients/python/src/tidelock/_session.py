@@ -257,7 +257,7 @@ class Session:
         with self.lock:
             if self._forget_sent:
                 return None
-            if self.closing_since is not None and self._may_forget():
+            if not self.is_open() and self._may_forget():
                 self._forget_sent = True
                 return wire.Request(forget=True)
             if not self._leave_sent and self._is_leaving():
@@ -282,7 +282,7 @@ class Session:
         with self.lock:
             if self.failure is not None:
                 return
-            self.failure = error
+            self.failure = (self.answers.gap_error or error) if self._forget_sent else error
             self.answers.fail_all(error)
             self.putters.refuse_backlog(NEVER, error)
             self.takers.fail_all(error)
@@ -411,7 +411,9 @@ class Session:
 
     def _may_forget(self) -> bool:
         """An item that was taken but not acknowledged exists only under this name, so the name has to stay."""
-        return self.options.forget_on_close and not self._closed_unopened and not self.window.operations
+        stopped = self._puts and self.answers.gap_error is not None and self.window.unsettled == 0
+        holds_nothing = not self.window.operations or (stopped and self._done.is_saved())
+        return self.options.forget_on_close and not self._closed_unopened and holds_nothing
 
     def _is_leaving(self) -> bool:
         """The port keeps an unused name until it hears that its sessions have left.

@@ -431,7 +431,7 @@ final class Session implements Link.Listener {
             return Request.newBuilder().setLeave(true).setPing(true).build();
         }
         boolean sendOperations = ticks >= backOffUntilTick && window.hasSendable(System.nanoTime());
-        boolean forget = isClosing() && mayForget();
+        boolean forget = !isOpen() && mayForget();
         if (forgetSent || !(sendOperations || cancelWanted || forget || done.isUnsent()) || !link.isWritable()) {
             return null;
         }
@@ -465,7 +465,8 @@ final class Session implements Link.Listener {
 
     /** An item that was taken but not acknowledged exists only under this name, so the name has to stay. */
     private boolean mayForget() {
-        return options.forgetOnClose() && !calledOff && window.first() == window.next();
+        boolean stoppedAtGap = puts && answers.gapError() != null && window.unsettled() == 0 && done.isSaved();
+        return options.forgetOnClose() && !calledOff && (window.first() == window.next() || stoppedAtGap);
     }
 
     /**
@@ -554,7 +555,7 @@ final class Session implements Link.Listener {
             if (failure != null) {
                 return;
             }
-            failure = error;
+            failure = forgetSent && answers.gapError() != null ? answers.gapError() : error;
             answers.failAll(error);
             takers.failAll(error);
             if (forgetSent && error.code() == Code.FORGOTTEN) {

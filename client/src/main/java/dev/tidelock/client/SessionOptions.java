@@ -9,8 +9,10 @@ import java.util.UUID;
  * @param firstSeq the number of the first operation, or 0 to go on from where the cluster says the client was
  * @param window how many operations may be unanswered or, for a reader, unacknowledged
  * @param shared whether other sessions may use the name at once. Such a session never says {@code done}.
+ * @param random whether each session draws a name of its own, in place of {@code client}
  */
-public record SessionOptions(String client, boolean forgetOnClose, long firstSeq, int window, boolean shared) {
+public record SessionOptions(
+        String client, boolean forgetOnClose, long firstSeq, int window, boolean shared, boolean random) {
     public static final int MAX_WINDOW = 32_768;
 
     public SessionOptions {
@@ -30,17 +32,17 @@ public record SessionOptions(String client, boolean forgetOnClose, long firstSeq
      * a reader first gets again the items that it had not acknowledged.
      */
     public static SessionOptions named(String client) {
-        return new SessionOptions(client, false, 0, MAX_WINDOW, false);
+        return new SessionOptions(client, false, 0, MAX_WINDOW, false, false);
     }
 
-    /** A random name, which is erased when the session closes. */
+    /** A random name for each session, which is erased when the session closes. */
     public static SessionOptions throwaway() {
-        return throwaway("tmp-" + UUID.randomUUID());
+        return new SessionOptions(randomName(), true, 1, MAX_WINDOW, false, true);
     }
 
     /** A name that has never been used and never will be again. It is erased when the session closes. */
     public static SessionOptions throwaway(String client) {
-        return new SessionOptions(client, true, 1, MAX_WINDOW, false);
+        return new SessionOptions(client, true, 1, MAX_WINDOW, false, false);
     }
 
     /**
@@ -51,15 +53,23 @@ public record SessionOptions(String client, boolean forgetOnClose, long firstSeq
         if (seq == 0) {
             throw new IllegalArgumentException("seq starts at 1, so it cannot be 0");
         }
-        return new SessionOptions(client, forgetOnClose, seq, window, shared);
+        return new SessionOptions(client, forgetOnClose, seq, window, shared, random);
     }
 
     public SessionOptions withWindow(int window) {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared);
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random);
     }
 
     /** Leaves other sessions of this name alone and every outcome kept, as a request over HTTP does. */
     public SessionOptions keepingOutcomes() {
-        return new SessionOptions(client, false, firstSeq, window, true);
+        return new SessionOptions(client, false, firstSeq, window, true, random);
+    }
+
+    SessionOptions forOneSession() {
+        return random ? new SessionOptions(randomName(), forgetOnClose, firstSeq, window, shared, false) : this;
+    }
+
+    private static String randomName() {
+        return "tmp-" + UUID.randomUUID();
     }
 }

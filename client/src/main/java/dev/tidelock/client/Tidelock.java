@@ -128,7 +128,7 @@ public final class Tidelock implements AutoCloseable {
         if (closed) {
             throw new TidelockException(TidelockException.Code.CLOSED, "the connection is closed");
         }
-        Session session = new Session(servers, port, options, puts, sessions::remove);
+        Session session = new Session(servers, port, options.forOneSession(), puts, sessions::remove);
         sessions.add(session);
         return session;
     }

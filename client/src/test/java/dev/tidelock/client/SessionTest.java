@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SessionTest extends ClientFixture {
@@ -154,6 +155,36 @@ class SessionTest extends ClientFixture {
         assertFails(Code.TOO_LARGE, () -> writer.put(Payload.opaque(new byte[PortWriter.MAX_VALUE_BYTES + 1])));
 
         assertThat(writer.put(item(1)).seq()).isEqualTo(1);
+    }
+
+    @Test
+    void aThrowawayThatARejectionHasEndedIsErased() throws InterruptedException, ExecutionException {
+        cluster.rejectPuts(value -> value.toStringUtf8().equals("{") ? Error.Code.BAD_REQUEST : null);
+        PortWriter writer = connection.writer("queue/in");
+        // On the loop, so that the third is outstanding when the second is rejected.
+        var puts = connection
+                .executor()
+                .submit(() -> Stream.of(item(1), Payload.json("{"), Payload.json("{"))
+                        .map(writer::putAsync)
+                        .toList());
+
+        assertThatThrownBy(puts.get().get(2)::join).hasCauseInstanceOf(TidelockException.class);
+        assertFails(Code.BAD_REQUEST, () -> writer.put(item(4)));
+        writer.close();
+
+        assertThat(cluster.requests()).anyMatch(Request::getForget);
+    }
+
+    @Test
+    void throwawaysThatShareTheirOptionsAreTwoClients() {
+        SessionOptions options = SessionOptions.throwaway().withWindow(16);
+        PortWriter one = connection.writer("queue/in", options);
+        PortWriter other = connection.writer("queue/in", options);
+
+        Outcome.Completed first = (Outcome.Completed) one.put(item(1));
+        Outcome.Completed second = (Outcome.Completed) other.put(item(1));
+
+        assertThat(second.step()).isNotEqualTo(first.step());
     }
 
     @Test
