@@ -1,10 +1,13 @@
 package dev.tidelock.cluster.shard;
 
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +18,8 @@ final class FairQueue<T> {
     /** Its start and end count the bytes that each source will have been served by then. */
     private record Place<T>(T element, @Nullable Object source, long start, long end, long number) {}
 
-    private final Queue<Place<T>> places =
-            new PriorityQueue<>(Comparator.<Place<T>>comparingLong(Place::end).thenComparingLong(Place::number));
+    private final NavigableSet<Place<T>> places =
+            new TreeSet<>(Comparator.<Place<T>>comparingLong(Place::end).thenComparingLong(Place::number));
     private final Map<Object, Place<T>> lastPlaces = new ConcurrentHashMap<>();
     private volatile @Nullable Object serving;
     private long servedBytes;
@@ -41,16 +44,43 @@ final class FairQueue<T> {
 
     @Nullable
     T poll() {
-        Place<T> first = places.poll();
-        if (first == null) {
+        if (places.isEmpty()) {
             return null;
         }
+        Place<T> first = places.first();
         advance(first);
-        serving = first.source();
-        if (first.source() != null) {
-            lastPlaces.computeIfPresent(first.source(), (_, last) -> last.number() == first.number() ? null : last);
+        return serve(first);
+    }
+
+    /**
+     * Polls out of turn, oldest first, the chosen sources' elements that came no later than the last of {@code source}. It is
+     * good until the queue is used otherwise.
+     */
+    Supplier<@Nullable T> outOfTurn(Object source, Predicate<Object> chosen) {
+        Place<T> last = lastPlaces.get(source);
+        if (last == null) {
+            return () -> null;
         }
-        return first.element();
+        Iterator<Place<T>> due = places.stream()
+                .filter(place ->
+                        place.number() <= last.number() && place.source() != null && chosen.test(place.source()))
+                .sorted(Comparator.comparingLong(Place::number))
+                .toList()
+                .iterator();
+        return () -> due.hasNext() ? serve(due.next()) : null;
+    }
+
+    private T serve(Place<T> place) {
+        places.remove(place);
+        if (places.isEmpty()) {
+            servedBytes = Math.max(servedBytes, lastEnd);
+            mostSources = 1;
+        }
+        serving = place.source();
+        if (place.source() != null) {
+            lastPlaces.computeIfPresent(place.source(), (_, last) -> last.number() == place.number() ? null : last);
+        }
+        return place.element();
     }
 
     /**
@@ -58,13 +88,8 @@ final class FairQueue<T> {
      * all start at the same count for ever, and always end before a larger element.
      */
     private void advance(Place<T> served) {
-        if (places.isEmpty()) {
-            servedBytes = Math.max(servedBytes, lastEnd);
-            mostSources = 1;
-        } else {
-            long share = served.source() == null ? 0 : Math.ceilDiv(served.end() - served.start(), mostSources);
-            servedBytes = Math.max(servedBytes + share, served.start());
-        }
+        long share = served.source() == null ? 0 : Math.ceilDiv(served.end() - served.start(), mostSources);
+        servedBytes = Math.max(servedBytes + share, served.start());
     }
 
     /** Until this or the next poll, the element that was polled last counts as if it were still here. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They run in their order while they fit one batch. Past that they form a backlog, in which each connector's requests
  * get an equal share, as do the frames and the results of jobs. Any other task, such as an order to freeze a connector,
- * still follows all that came before it.
+ * still follows all that came before it. A frame follows the requests whose absence it may ask about, so while frames wait,
+ * they and those requests may exceed their shares, up to as many bytes in each batch as all others get.
  */
 final class Inbox {
     /** Past this, streams leave their puts in the sockets, where the collector does not have to copy them. */
@@ -118,28 +119,63 @@ final class Inbox {
         boolean inOrder = backlog.isEmpty() && dueBytes <= BATCH_BYTES;
         for (Task task; !inOrder && backlogBytes.get() < dueBytes && (task = nextArrival()) != null; ) {
             long end = backlog.add(task.source(), task.bytes(), task, task.source() == Source.FRAMES ? reasonsEnd : 0);
-            if (task.source() instanceof String connector && engine.canBeReason(connector)) {
+            if (canBeReason(task.source(), engine)) {
                 reasonsEnd = Math.max(reasonsEnd, end);
             }
             backlogBytes.addAndGet(task.bytes());
         }
         Supplier<@Nullable Task> tasks = inOrder ? this::nextArrival : backlog::poll;
-        int count = 0;
-        long taken = 0;
-        for (Task task; taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
+        Batch batch = new Batch(engine);
+        for (Task task; batch.taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
+            batch.run(task);
+            batch.takenForFrames += !inOrder && batch.isForFrames(task.source()) ? task.bytes() : 0;
+        }
+        batch.catchUpWithFrames();
+        bytes.addAndGet(-batch.taken);
+        backlogBytes.addAndGet(inOrder ? 0 : -batch.taken);
+        backlog.finish();
+        offerRoom();
+        return batch.notFrames;
+    }
+
+    private static boolean canBeReason(@Nullable Object source, Engine engine) {
+        return source instanceof String connector && engine.canBeReason(connector);
+    }
+
+    private final class Batch {
+        private final Engine engine;
+        private int notFrames;
+        private long taken;
+        private long takenForFrames;
+
+        Batch(Engine engine) {
+            this.engine = engine;
+        }
+
+        void run(Task task) {
             if (task.source() == Source.FRAMES) {
                 frameBytes.addAndGet(-task.bytes());
             } else {
-                count++;
+                notFrames++;
             }
             taken += task.bytes();
             task.work().accept(engine);
         }
-        bytes.addAndGet(-taken);
-        backlogBytes.addAndGet(inOrder ? 0 : -taken);
-        backlog.finish();
-        offerRoom();
-        return count;
+
+        boolean isForFrames(@Nullable Object source) {
+            return source == Source.FRAMES || canBeReason(source, engine);
+        }
+
+        /** A large request's turn comes only when every other source has had as many bytes, and no frame can wait that long. */
+        void catchUpWithFrames() {
+            if (takenForFrames < BATCH_BYTES) {
+                Supplier<@Nullable Task> tasks = backlog.outOfTurn(Source.FRAMES, this::isForFrames);
+                for (Task task; takenForFrames < BATCH_BYTES && (task = tasks.get()) != null; ) {
+                    run(task);
+                    takenForFrames += task.bytes();
+                }
+            }
+        }
     }
 
     void close() {

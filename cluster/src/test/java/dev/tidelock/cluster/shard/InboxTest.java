@@ -82,6 +82,35 @@ class InboxTest {
         assertThat(ran).containsExactly("neighbour", "flood", "take", "frame", "other flood");
     }
 
+    @Test
+    void aFrameDoesNotWaitForTheTurnOfALargeRequestThatItFollows() {
+        IntStream.range(0, 1000).forEach(task -> inbox.addRequest("busy" + task % 100, 100_000, _ -> {}));
+        inbox.addRequest("lossy", 1 << 20, note("large put"));
+        inbox.addRequest("lossy", 0, note("take"));
+        inbox.addFrame(100, note("frame"));
+        inbox.addRequest("lossy", 0, note("later"));
+
+        inbox.runBatch(withLossy);
+        assertThat(ran).containsExactly("large put", "take", "frame");
+
+        while (!inbox.isEmpty()) {
+            inbox.runBatch(withLossy);
+        }
+        assertThat(ran).containsExactly("large put", "take", "frame", "later");
+        assertThat(inbox.bytes()).isZero();
+    }
+
+    @Test
+    void aFloodThatFramesFollowLeavesOtherConnectorsTheirTurns() {
+        IntStream.range(0, 80).forEach(_ -> inbox.addRequest("lossy", 4 << 20, note("flood")));
+        inbox.addFrame(100, _ -> {});
+        inbox.addRequest("quiet", 0, note("neighbour"));
+
+        inbox.runBatch(withLossy);
+
+        assertThat(ran).containsExactly("neighbour", "flood");
+    }
+
     /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void aFloodAtALossyHoldsBackNoOtherConnectorsFrames() {
