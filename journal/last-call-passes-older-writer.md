@@ -40,7 +40,7 @@ The script now gives the far writer every other take.
 
 **The 200 ms of lingering stay.** With the stay built, lingering was switched off to see whether a saved request's timeout could be exact again. Timed alarms were then shut out of a high
 input's buffer (`DistanceTest.evenIfItsPutsAreBrief`), and `ChurnTest.aPutThatAFarRoundFindsLingeringLearnsItsOutcome` failed. The stay does not cover a request that no round has found yet.
-Neither brings it [a later partner](timeout-zero-meets-later-partner.md) now.
+The stay brings it [no later partner](timeout-zero-meets-later-partner.md) now, but [lingering can](brief-requests-stall-priority.md).
 
 **Still open.** An answer is due 750 ms after the timeout, so a stay must end. It lasts 450 ms at the coordinator. At a reserved port it lasts 200 ms, since the share then holds the request for another
 round trip, and a longer stay would turn refusals into `unknown`. A writer that is farther away still starves: `ChurnTest.evenIfItsStepTakesLongerThanATakeMayStay`.

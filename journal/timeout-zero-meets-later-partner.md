@@ -16,7 +16,7 @@ And the stay's length took no account of the commit that follows it.
 | The last call | It finds nothing, and the request is refused. |
 | A higher fragment | Its share says how long the partners had waited. If they may have come late, the share is refused and the request gets its last call. |
 
-That also holds for a request that lingers, and for one that a short round lets go, which 0.2.0 could give to a later partner too. The promise no longer lets a timeout run longer.
+That also holds for a request that a short round lets go, which 0.2.0 could give to a later partner too. For one that lingers it [was undone](brief-requests-stall-priority.md). The promise no longer lets a timeout run longer.
 A later partner alone does not end a stay, or near writers would starve the far one again. The stay is as long as before.
 
 **Tests.** `LatePartnersTest`: `aTakeThatStaysInVainGetsNoLaterItem`, `aHigherFragmentBringsItNoLaterItem` and `aPutWhoseRoundFallsShortGoesToNoLaterReader` fail without the fix. The script went from 11 of 11 to 0 of 10,

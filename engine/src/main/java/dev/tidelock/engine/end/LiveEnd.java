@@ -7,6 +7,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +156,11 @@ public abstract class LiveEnd {
             chosen = chosen.next;
         }
         return chosen;
+    }
+
+    /** Whether it is one of so many lanes that have waited longest. */
+    public boolean isAmongFirst(int count, Lane lane) {
+        return IntStream.range(0, count).anyMatch(choice -> lane.equals(choice(choice)));
     }
 
     public @Nullable Value content() {

@@ -75,9 +75,7 @@ final class LastCall implements Ends {
 
     /** Rounds may have reserved the older takes. Older puts may be unable to flow, which the search shows. */
     private static boolean isBehindOtherTakes(Lane lane) {
-        return lane.end.kind().sink()
-                && IntStream.rangeClosed(0, lane.end.reserved)
-                        .noneMatch(choice -> lane.equals(lane.end.choice(choice)));
+        return lane.end.kind().sink() && !lane.end.isAmongFirst(lane.end.reserved + 1, lane);
     }
 
     private @Nullable Step find(Lane lane) {

@@ -177,9 +177,7 @@ final class Timeouts implements Overdue {
         while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = requireNonNull(lane.waiting.get(lane.position()));
             long overdueNanos = context.nowNanos - first.expiredNanos;
-            boolean lingers = first.expiry == Request.Expiry.WAITED
-                    && overdueNanos < LINGER_NANOS
-                    && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
+            boolean lingers = mayLinger(first) && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
             lingers = lingers || (first.expiry != Request.Expiry.CANCELLED && awaitsStep(overdueNanos));
             lingers = lingers && !first.stayIsOver;
             first.lingered |= lingers;
@@ -205,12 +203,20 @@ final class Timeouts implements Overdue {
         }
     }
 
-    /** Whether the first request is {@link Overdue}, and was so at that ticket. What comes in the turn of its timeout is in time. */
+    private boolean mayLinger(Request request) {
+        return request.expiry == Request.Expiry.WAITED && context.nowNanos - request.expiredNanos < LINGER_NANOS;
+    }
+
+    /**
+     * Whether the first request is {@link Overdue}, and was so at that ticket. What comes in the turn of its timeout is in time.
+     * So is any partner while its port lingers: no step may pass over the request, so one that could not use it would stop all.
+     */
     boolean passedBefore(long ticket) {
         Request first = lane.waiting.get(lane.position());
         return first != null
                 && first.expiredTicket < ticket
                 && first.expiredNanos < context.nowNanos
+                && !(lane.port.lingers() && mayLinger(first))
                 && lane.isFree()
                 && !lane.isInDoubt()
                 && lane.kept.hasRoomForTimeout();
@@ -235,7 +241,7 @@ final class Timeouts implements Overdue {
      */
     private boolean awaitsStep(long overdueNanos) {
         PortEnd port = lane.port;
-        boolean counted = port.free <= port.reserved;
+        boolean counted = port.free <= port.reserved || port.isAmongFirst(port.reserved, lane);
         boolean awaited = counted || port.leftToParent || port.region.awaitsIntroductions(lane);
         if (!lane.isFree() || !awaited || context.nowNanos < port.hastyUntilNanos) {
             return false;

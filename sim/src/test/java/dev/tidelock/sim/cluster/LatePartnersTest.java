@@ -4,6 +4,8 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.tidelock.model.Value;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A request that outstays its timeout for one partner completes with none that came after that timeout. */
 class LatePartnersTest {
     private static final String MERGER = "(near, far, out) { sync(near, out) sync(far, out) }";
+    private static final String PRIORITY = "(high, low, out) { prioritymerger(high, low, out) }";
 
     @ParameterizedTest
     @CsvSource({
@@ -103,6 +106,93 @@ class LatePartnersTest {
 
         assertThat(reader.taken).doesNotContain(item(2));
         assertThat(patient.taken).hasSize(1);
+    }
+
+    @Test
+    void aLaterReaderDoesNotEndItsStay() {
+        assertThat(takenBesideALaterReader(false)).containsExactly(item(1));
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void norDoALaterReaderAndWriterTogether() {
+        assumeThat(takenBesideALaterReader(true)).containsExactly(item(1));
+    }
+
+    private static List<Value> takenBesideALaterReader(boolean andWriter) {
+        Lockstep cluster = new Lockstep(MERGER, "out=0 near=0 far=1");
+        Service reader = cluster.open("out");
+        cluster.spread(200);
+        cluster.open("far").put(item(1));
+        cluster.run(1000);
+
+        reader.poll(0);
+        cluster.run(20);
+        cluster.open("out", "patient").take();
+        if (andWriter) {
+            cluster.open("near").put(item(2));
+        }
+        cluster.run(1000);
+        return reader.taken;
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "high=1 low=0 out=0, 20, 5, 30",
+        "high=1 low=0 out=0, 100, 30, 0",
+        "high=0 low=1 out=1, 100, 30, 30",
+        "high=1 low=2 out=0, 100, 30, 150"
+    })
+    void aHighWriterAndAReaderThatBothPollStopNoPriorityMerger(
+            String placement, int roundTripMillis, int putMillis, int takeMillis) {
+        assertThat(longestGapMillis(placement, roundTripMillis, putMillis, takeMillis))
+                .isLessThan(2000);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @ParameterizedTest
+    @CsvSource({"high=0 low=0 out=1, 30, 0", "high=0 low=0 out=1, 30, 30", "high=1 low=0 out=0, 0, 5000"})
+    void howeverBriefAndWhereverTheyAre(String placement, int putMillis, int takeMillis) {
+        assumeThat(longestGapMillis(placement, 100, putMillis, takeMillis)).isLessThan(2000);
+    }
+
+    private static long longestGapMillis(String placement, int roundTripMillis, int putMillis, int takeMillis) {
+        Lockstep cluster = new Lockstep(PRIORITY, placement);
+        Service urgent = cluster.open("high");
+        Service routine = cluster.open("low");
+        Service reader = cluster.open("out");
+        cluster.spread(roundTripMillis);
+        cluster.run(500);
+        long startMillis = cluster.millis();
+
+        cluster.run(4000, () -> {
+            urgent.poll(putMillis);
+            routine.keepOpen(1);
+            reader.poll(takeMillis);
+        });
+        return reader.longestGapMillis(startMillis);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void aPutThatLingersGoesToNoLaterReader() {
+        Lockstep cluster = new Lockstep(PRIORITY, "high=1 low=0 out=0");
+        Service urgent = cluster.open("high");
+        Service reader = cluster.open("out");
+        cluster.spread(100);
+        cluster.run(500);
+        // A share misses this put, and so the port lingers.
+        urgent.poll(60);
+        cluster.run(70);
+        reader.poll(0);
+        cluster.run(300);
+
+        urgent.poll(30);
+        cluster.run(100);
+        reader.take();
+        cluster.run(1000);
+
+        assumeThat(reader.taken).isEmpty();
     }
 
     /** The port is reserved for a put that has just gone. */
