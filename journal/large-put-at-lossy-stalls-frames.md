@@ -10,9 +10,11 @@
 **Fix.** If frames are left after a batch, they and the requests that they follow are run out of turn, oldest first, until these have had a batch's bytes. That keeps each connector's order, and no frame passes such a request.
 A flood that has had its batch in turn gets no more. The steps take 0.7 s at most.
 
+**A first try** left admin orders waiting for the turn of a large put that had already run, and `large_put_starves_in_backlog` failed on its `inspect`. An order now runs as soon as it is the oldest task.
+
 **Set aside.** Undoing the cause would bring back the lost items. Following only requests at the `lossy`'s own port is not enough, since those wait behind their connector's large put.
 
 **Cost.** While frames wait in a backlog, they and the connectors with a `lossy` or a priority can take about half of the shard. Such a batch also scans the backlog.
 Frames still wait for the whole of a flood at such a connector, which is a known issue.
 
-**Tests.** `InboxTest.aFrameDoesNotWaitForTheTurnOfALargeRequestThatItFollows`. `aFloodThatFramesFollowLeavesOtherConnectorsTheirTurns` guards the cost.
+**Tests.** `InboxTest.aFrameDoesNotWaitForTheTurnOfALargeRequestThatItFollows`. `aFloodThatFramesFollowLeavesOtherConnectorsTheirTurns` guards the cost, and `FairQueueTest` the orders.

@@ -20,6 +20,7 @@ final class FairQueue<T> {
 
     private final NavigableSet<Place<T>> places =
             new TreeSet<>(Comparator.<Place<T>>comparingLong(Place::end).thenComparingLong(Place::number));
+    private final NavigableSet<Place<T>> byAge = new TreeSet<>(Comparator.comparingLong(Place::number));
     private final Map<Object, Place<T>> lastPlaces = new ConcurrentHashMap<>();
     private volatile @Nullable Object serving;
     private long servedBytes;
@@ -35,6 +36,7 @@ final class FairQueue<T> {
         Place<T> place = new Place<>(element, source, start, end, added++);
         lastEnd = Math.max(lastEnd, end);
         places.add(place);
+        byAge.add(place);
         if (source != null) {
             lastPlaces.put(source, place);
             mostSources = Math.max(mostSources, lastPlaces.size());
@@ -47,7 +49,8 @@ final class FairQueue<T> {
         if (places.isEmpty()) {
             return null;
         }
-        Place<T> first = places.first();
+        // The end of an element without a source may be that of one which has been served out of turn.
+        Place<T> first = byAge.first().source() == null ? byAge.first() : places.first();
         advance(first);
         return serve(first);
     }
@@ -61,10 +64,8 @@ final class FairQueue<T> {
         if (last == null) {
             return () -> null;
         }
-        Iterator<Place<T>> due = places.stream()
-                .filter(place ->
-                        place.number() <= last.number() && place.source() != null && chosen.test(place.source()))
-                .sorted(Comparator.comparingLong(Place::number))
+        Iterator<Place<T>> due = byAge.headSet(last, true).stream()
+                .filter(place -> place.source() != null && chosen.test(place.source()))
                 .toList()
                 .iterator();
         return () -> due.hasNext() ? serve(due.next()) : null;
@@ -72,6 +73,7 @@ final class FairQueue<T> {
 
     private T serve(Place<T> place) {
         places.remove(place);
+        byAge.remove(place);
         if (places.isEmpty()) {
             servedBytes = Math.max(servedBytes, lastEnd);
             mostSources = 1;
@@ -107,6 +109,7 @@ final class FairQueue<T> {
 
     void clear() {
         places.clear();
+        byAge.clear();
         lastPlaces.clear();
     }
 }
