@@ -18,6 +18,8 @@ The script shows the first and the third. The others come from the tester's lead
 **Cost.** While the catalog is out of reach, a shard that has had no leader for 6 s waits 3 s more, even if no server restarted, and each copy makes eight small calls a second. With one folder put back and another
 server away, such a shard waits for the catalog. A failover there no longer asks the catalog's servers: it took 0.1 s, and 0.4 s before.
 
+[A later fix](lapsed-bearings-stop-cut-site.md) took back part of that cost.
+
 **Limit.** The 6 s are a timer. A server that is away for less, while a part moves and both its partners are put back and started, is still believed. That is a known issue, which `RestoreTest.norDoesOneThatHasJustSeenTheShardServed` shows. It was not tried on servers.
 
 **Tests.** `RestoreTest.oneServerThatWasAwayDoesNotVouchForTwoThatWerePutBack` for the first three, and `SavesTest.aPartThatHasLeftIsSavedAtOnce`. Only the script pauses a leader.

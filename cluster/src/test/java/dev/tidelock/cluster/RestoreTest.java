@@ -358,6 +358,14 @@ class RestoreTest {
     /** Leaves only d1 running, and returns the shard that it shares with d2 and d3. */
     private int putBackTwoWithoutTheCatalog(TestCluster cluster, String[] servers, Duration patience)
             throws IOException {
+        int shard = leaveOnlySiteD(cluster, servers, patience);
+        stopAndPutBack(cluster, "d2");
+        stopAndPutBack(cluster, "d3");
+        return shard;
+    }
+
+    /** Returns the shard of d1 to d3, whose queue holds 1. */
+    private static int leaveOnlySiteD(TestCluster cluster, String[] servers, Duration patience) {
         cluster.giveUpOnTheCatalogAfter(patience);
         cluster.start(servers);
         cluster.awaitWhole();
@@ -369,16 +377,52 @@ class RestoreTest {
         }
         int shard = cluster.shardOf("queue", "in").id();
         cluster.crash(beyondSiteD(servers));
-        for (String server : List.of("d2", "d3")) {
-            cluster.stop(server);
-            TestCluster.copy(cluster.folder(server), backupOf(server, ""));
-            putBack(cluster, server, "");
-        }
         return shard;
+    }
+
+    private void stopAndPutBack(TestCluster cluster, String server) throws IOException {
+        cluster.stop(server);
+        TestCluster.copy(cluster.folder(server), backupOf(server, ""));
+        putBack(cluster, server, "");
     }
 
     private static String[] beyondSiteD(String[] servers) {
         return Stream.of(servers).filter(id -> !id.startsWith("d")).toArray(String[]::new);
+    }
+
+    @Test
+    void aServerThatWasPutBackAndHasFollowedALeaderVouchesForItsShard() throws IOException {
+        String[] servers = {"a1", "b1", "c1", "d1", "d2", "d3"};
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
+            int shard = leaveOnlySiteD(cluster, servers, Duration.ofMillis(300));
+            stopAndPutBack(cluster, "d2");
+            cluster.start("d2");
+            TestCluster.await(() -> cluster.member("d2").sawServed(shard), seen -> seen);
+            awaitWholeShard(cluster);
+            stopAndPutBack(cluster, "d1");
+            cluster.stop("d3");
+            TestCluster.await(() -> cluster.member("d2").sawServed(shard), seen -> !seen);
+
+            cluster.start("d1", "d3");
+
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    /** With so little patience, what the leader knows lapses between two renewals, as it would in a pause. */
+    @Test
+    void aLeaderWhoseBearingsHaveLapsedTakesThemAgain() {
+        String[] servers = {"a1", "b1", "c1", "d1", "d2", "d3"};
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
+            int shard = leaveOnlySiteD(cluster, servers, Duration.ofMillis(60));
+            Supplier<Boolean> known = () -> Stream.of("d1", "d2", "d3")
+                    .anyMatch(id -> cluster.member(id).sawServed(shard));
+
+            for (int lapse = 0; lapse < 2; lapse++) {
+                TestCluster.await(known, seen -> !seen);
+                TestCluster.await(known, seen -> seen);
+            }
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
  * three is too few, since that server may have been away while the other two let a part go. The same holds for the catalog's.
  *
  * <p>A disk that was rolled back whole does not look put back, so the catalog's servers get some time to start. A shard that
- * {@linkplain RecentService was served} moments ago has given them that.
+ * {@linkplain RecentService was served} moments ago has given them that. So has a server that has had its bearings since it
+ * started: whatever its folder came from, it has lost nothing since. It may have been away, so it too counts only as one copy.
  */
 public final class Bearings {
     private static final Method<Boolean, Boolean> IS_PUT_BACK = new Method<>("put-back", Boolean.class, Boolean.class);
@@ -54,16 +56,14 @@ public final class Bearings {
 
     /** See {@link dev.tidelock.cluster.shard.Copy.CatchUp}. */
     public void take(int shard, BooleanSupplier wanted, Runnable then) {
-        Runnable serve = () -> {
-            service.begin(shard);
+        if (service.renew(shard)) {
             then.run();
-        };
-        if (service.isKnownHere(shard)) {
-            serve.run();
             return;
         }
         List<String> copies = view.get().copies(shard);
         Deadline patience = Deadline.after(catalogPatience);
+        Predicate<String> vouches =
+                server -> (patience.passed() && hasOwnFolder(server)) || service.wasEverKnownTo(server, shard);
         var _ = calls.background(() -> {
             Set<String> heard = new HashSet<>(Set.of(self));
             for (Duration timeout = Follower.REFRESH_TIMEOUT;
@@ -79,28 +79,31 @@ public final class Bearings {
                 // A later view may have come, in which the catalog has other servers.
                 catalog = view.get().copies(Shard.CATALOG);
                 if (heard.containsAll(catalog)
-                        || followIntact(catalog, heard)
+                        || followHalf(catalog, heard, this::hasOwnFolder)
                         || service.follow(shard, among(copies, heard))
-                        || (patience.passed() && followIntact(copies, heard))) {
+                        || followHalf(copies, heard, vouches)) {
                     break;
                 }
                 Waiting.sleep(Follower.MIN_RETRY);
             }
             if (wanted.getAsBoolean()) {
-                serve.run();
+                service.begin(shard);
+                then.run();
             }
         });
     }
 
-    /** Takes the views of a group's servers whose folders are their own, and returns whether every majority has one of them. */
-    private boolean followIntact(List<String> group, Set<String> heard) {
+    /** Takes the views of a group's servers that pass a test, and returns whether every majority has one of them. */
+    private boolean followHalf(List<String> group, Set<String> heard, Predicate<String> test) {
         List<String> answered = among(group, heard);
         if (2 * answered.size() <= group.size()) {
             return false;
         }
-        Set<String> intact = follower.fetchFromEach(
-                answered, server -> !calls.call(server, IS_PUT_BACK, true, Follower.FETCH_TIMEOUT));
-        return 2 * intact.size() >= group.size();
+        return 2 * follower.fetchFromEach(answered, test).size() >= group.size();
+    }
+
+    private boolean hasOwnFolder(String server) {
+        return !calls.call(server, IS_PUT_BACK, true, Follower.FETCH_TIMEOUT);
     }
 
     private static List<String> among(List<String> servers, Set<String> heard) {

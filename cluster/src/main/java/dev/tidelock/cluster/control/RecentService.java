@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Tells a change of leader from the start of a shard. It knows whether this server's view was lately good enough to serve the
  * shard by: the catalog confirmed it, or it is that of a serving leader whose own was. What has lapsed is not renewed by leading,
- * since a leader that wakes from a pause takes itself for one.
+ * since a leader that wakes from a pause takes itself for one. It takes its {@link Bearings} again.
  */
 public final class RecentService {
     private static final Duration PAUSE = Duration.ofMillis(250);
@@ -26,6 +26,8 @@ public final class RecentService {
     private static final Duration FRESH_CLAIM = Duration.ofSeconds(1);
 
     private static final Method<Integer, Boolean> WAS_SERVED = new Method<>("was-served", Integer.class, Boolean.class);
+    private static final Method<Integer, Boolean> WAS_EVER_SERVED =
+            new Method<>("was-ever-served", Integer.class, Boolean.class);
 
     private final Calls calls;
     private final CatalogView view;
@@ -43,9 +45,10 @@ public final class RecentService {
     /** Watches in the background until the server stops. It sends nothing while the catalog's leader answers. */
     public void start(Leaders leaders, Copies copies) {
         calls.serve(WAS_SERVED, this::isKnownHere);
+        calls.serve(WAS_EVER_SERVED, shard -> view.confirmed() || recentUntil.containsKey(shard));
         var _ = calls.background(() -> {
             while (!Waiting.stopping()) {
-                copies.led().forEach(shard -> renewIf(shard, () -> isKnownHere(shard)));
+                copies.led().forEach(this::renew);
                 if (!view.confirmedWithin(lately.dividedBy(2))) {
                     var _ = calls.answers(copies.held(), shard -> renewIf(shard, () -> followLeader(shard, leaders)));
                 }
@@ -59,7 +62,17 @@ public final class RecentService {
         return view.confirmedWithin(lately) || (until != null && !until.passed());
     }
 
-    /** This server has taken its {@link Bearings}, and is about to serve. */
+    /** Whether it has been known to the server at any time since that one started. */
+    boolean wasEverKnownTo(String server, int shard) {
+        return calls.call(server, WAS_EVER_SERVED, shard, Follower.FETCH_TIMEOUT);
+    }
+
+    /** For the shard's leader. Returns false if it has lapsed. */
+    boolean renew(int shard) {
+        return renewIf(shard, () -> isKnownHere(shard));
+    }
+
+    /** This server has taken its {@link Bearings}, as the shard's leader. */
     void begin(int shard) {
         recentUntil.put(shard, Deadline.after(lately));
     }

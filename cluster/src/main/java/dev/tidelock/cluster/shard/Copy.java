@@ -72,6 +72,9 @@ public final class Copy implements LocalCopy {
     private volatile boolean broken;
     private volatile boolean takingBearings;
 
+    /** The term in which a leader that serves is taking its bearings again, or 0. */
+    private volatile long retakingTerm;
+
     Copy(int shard, Context context) {
         this.shard = shard;
         this.context = context;
@@ -193,6 +196,15 @@ public final class Copy implements LocalCopy {
                     .daemon()
                     .uncaughtExceptionHandler((_, e) -> LOG.warn("Could not warm up shard {}", shard, e))
                     .start(data::warmUp);
+        }
+    }
+
+    /** From the steward's thread, now and then. A leader may outlast a pause, and then has no recent view to pass on. */
+    void keepBearings() {
+        EngineHost current = host();
+        if (current != null && current.term() != retakingTerm) {
+            retakingTerm = current.term();
+            context.catchUp().from(shard, () -> current.equals(host()), () -> retakingTerm = 0);
         }
     }
 

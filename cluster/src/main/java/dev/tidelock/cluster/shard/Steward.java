@@ -165,6 +165,7 @@ public final class Steward implements AutoCloseable {
             reports.forEach(report -> report.lagging().forEach(server -> leaders.announce(report.shard(), server)));
             gauges.sample(catalog, reports);
             copies.all().forEach(Copy::prepareForFailover);
+            copies.all().forEach(Copy::keepBearings);
             copies.all().forEach(Copy::reviewStrays);
         }
         handovers.review(catalog);
