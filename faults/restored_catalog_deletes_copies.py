@@ -5,7 +5,8 @@ A cluster of three grows to six, and a queue is moved to the new s4. The operato
 before, with every `catalog.json.gz`. docs/operations.md#backups says that the shards keep what it has forgotten
 "until a later catalog is put back". So a later one is put back, and the 10 items must be there. `--way drain` has six
 servers from the start, and drains those of the queue's shard after the backup. `--control` takes the backup after all
-that. With `--health` the cluster must also become healthy with the later catalog.
+that. With `--health` the cluster must also become healthy with the later catalog. With `--home s6` the queue is on
+the first shard that the earlier catalog has forgotten, and the operator runs `recover` if `status` asks for that.
 """
 
 import time
@@ -13,7 +14,7 @@ import time
 from backups import CATALOG, SEEDS, VIEW, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
-OPTIONS = options(way=("grow", "drain"), health=False, control=False)
+OPTIONS = options(way=("grow", "drain"), home=("s4", "s6"), health=False, control=False)
 ITEMS = list(range(1, 11))
 ALL = range(6)
 
@@ -53,7 +54,7 @@ def case() -> Verdict:
                 launch(range(server, server + 1))
                 require(until(lambda: len(cluster.status()["servers"]) == 9 - server, 30), "it did not join")
             require(cluster.becomes_healthy(6), cluster.waits())
-            cluster.call("move", {"connector": "q", "to": "s4"}).check()
+            cluster.call("move", {"connector": "q", "to": OPTIONS.home}).check()
         else:
             for name in cluster.fragment("q")["copies"]:
                 cluster.call("drain", {"server": name}).check()
@@ -69,6 +70,8 @@ def case() -> Verdict:
         cluster.stop_all()
         if not restore("later") and OPTIONS.health:
             return False, "the cluster is not healthy with the later catalog"
+        if OPTIONS.home == "s6" and any(f"shard {shard}:" in wait and "`recover`" in wait for wait in cluster.waits()):
+            say("recover:", cluster.call("recover", {"shard": shard, "server": "s1", "confirm": True}))
         got = cluster.drain("q/out", patience=5)[0]
         return got == ITEMS, f"{len(got)} of {len(ITEMS)} items are left on a shard that was never touched"
 

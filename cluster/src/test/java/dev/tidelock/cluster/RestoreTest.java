@@ -455,6 +455,26 @@ class RestoreTest {
     }
 
     @Test
+    void aNewShardDoesNotTakeTheIdOfOneThatTheCatalogHasForgotten() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.stop("a1");
+            Path groups = cluster.folder("a1").resolve("groups");
+            TestCluster.copy(groups.resolve("shard-1"), groups.resolve("shard-4"));
+
+            cluster.start("a1");
+            cluster.awaitWhole();
+            // For that shard, only an answer to its heartbeat counts.
+            TestCluster.await(() -> cluster.member("a1").sawServed(4), seen -> seen);
+            cluster.start("d1");
+
+            assertThat(cluster.awaitStatus(status -> status.shards().size() == 4)
+                            .shards())
+                    .extracting(Status.ShardStatus::id)
+                    .containsExactlyInAnyOrder(1, 2, 3, 5);
+        }
+    }
+
+    @Test
     void aServerWhoseTimeIsWrongTakesTheOthersAndSavesIt() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
             Path offset = cluster.folder("a1").resolve("clock.offset");

@@ -28,6 +28,11 @@ interface Attendance {
         return true;
     }
 
+    /** Whether others are known to have files of a shard with that id, and this server is not. */
+    default boolean isStoredOnlyBeyond(String server, int shard) {
+        return false;
+    }
+
     /** Whether more servers may be about to join or return, since one just has. */
     default boolean gathering() {
         return false;

@@ -23,11 +23,23 @@ final class RepairPlan {
 
     private RepairPlan() {}
 
-    /** The ids that no shard has, rising. A shard is never deleted, so none of them was ever used. */
+    /** The ids that no shard has, rising. */
     static PrimitiveIterator.OfInt freeIds(Catalog catalog) {
         return IntStream.iterate(Shard.CATALOG + 1, id -> id + 1)
                 .filter(id -> catalog.shards().get(id) == null)
                 .iterator();
+    }
+
+    /**
+     * A shard is never deleted, but a catalog that was put back may have forgotten it. Founded again on other servers, it would be
+     * empty and have the later terms, so it would win over the true one. A home that has the true one's log prevents that.
+     */
+    static int nextId(PrimitiveIterator.OfInt freeIds, Server home, Attendance attendance) {
+        int id = freeIds.nextInt();
+        while (attendance.isStoredOnlyBeyond(home.id(), id)) {
+            id = freeIds.nextInt();
+        }
+        return id;
     }
 
     /** A shard stays with its site, where connectors were placed, so a server that moves to another leaves it. */
@@ -58,7 +70,7 @@ final class RepairPlan {
                     .findFirst();
             orphan.ifPresent(orphans::remove);
             edit.put(orphan.map(shard -> shard.withHome(server.id()))
-                    .orElseGet(() -> placer.create(ids.nextInt(), server, false)));
+                    .orElseGet(() -> placer.create(nextId(ids, server, attendance), server, false)));
         }
     }
 

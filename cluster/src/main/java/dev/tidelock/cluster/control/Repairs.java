@@ -62,7 +62,9 @@ final class Repairs {
             return;
         }
         writer.update(RepairPlan::evict);
-        writer.update(edit -> RepairPlan.house(edit, roster));
+        if (roster.hasHeardAll()) {
+            writer.update(edit -> RepairPlan.house(edit, roster));
+        }
         writer.committed().dataShards().stream().filter(this::cannotForm).forEach(this::formWithoutTheAbsent);
         writer.update(edit -> RepairPlan.move(edit, roster));
         Catalog catalog = writer.committed();

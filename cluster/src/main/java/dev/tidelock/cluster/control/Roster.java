@@ -190,6 +190,20 @@ final class Roster implements Attendance {
     }
 
     @Override
+    public boolean isStoredOnlyBeyond(String server, int shard) {
+        Heard own = heard.get(server);
+        return (own == null || !own.stored().contains(shard))
+                && heard.values().stream().anyMatch(last -> last.stored().contains(shard));
+    }
+
+    /** Whether each member has said in this term what it stores, or has had the time to. */
+    boolean hasHeardAll() {
+        return writer.committed().members().stream()
+                .map(member -> member.server().id())
+                .allMatch(server -> heard.containsKey(server) || !present(server));
+    }
+
+    @Override
     public boolean gathering() {
         int servers = writer.committed().servers().rows().size();
         return sinceLastJoin().compareTo(GATHERING_PER_SERVER.multipliedBy(servers)) < 0;

@@ -157,7 +157,7 @@ final class Slots {
         Staffing staffing = new Staffing(catalog);
         for (Server server : there) {
             if (!homes.contains(server.id()) && !staffing.inReserve(server.id()) && roster.present(server.id())) {
-                int id = ids.nextInt();
+                int id = RepairPlan.nextId(ids, server, roster);
                 unmade.put(id, server);
                 offered.add(new ShardSlot(id, site, server.machine(), true, 0));
             }

@@ -15,7 +15,9 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.net.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ public final class Steward implements AutoCloseable {
 
     // Owned by the thread.
     private final Saves saves;
+    private final Set<Integer> forgotten = new HashSet<>();
     private long assignedVersion;
     private boolean assignedConfirmed;
     private Deadline chores = Deadline.after(Duration.ZERO);
@@ -147,6 +150,7 @@ public final class Steward implements AutoCloseable {
         if (news || (choresDue && copies.anyFailed())) {
             if (confirmed) {
                 copies.destroyUnassigned(catalog);
+                reportForgotten(catalog);
             }
             copies.startAssigned(catalog, confirmed);
             copies.all().forEach(Copy::shareHeap);
@@ -170,6 +174,14 @@ public final class Steward implements AutoCloseable {
         }
         handovers.review(catalog);
         begun = true;
+    }
+
+    private void reportForgotten(Catalog catalog) {
+        for (int shard : copies.stored()) {
+            if (catalog.shards().get(shard) == null && forgotten.add(shard)) {
+                LOG.warn("Keeping the copy of {} for a later catalog, since this one lacks it", Shard.label(shard));
+            }
+        }
     }
 
     private void save(Catalog catalog, boolean confirms) {
