@@ -11,5 +11,6 @@
 **Cost.** None.
 
 **What is left.** A connector that is placed on the shard before the server's first report of its disk, a second or two after it joins, still waits for that disk.
+That is a known issue, which `UnfitDiskTest.evenIfAConnectorIsPlacedOnItBeforeTheDiskFails` shows. Forming such a shard by force was set aside: a new leader of the catalog cannot tell that it has never run.
 
 **Test.** `UnfitDiskTest.aShardFormsWithoutAServerThatJoinsWithAFullDisk`.

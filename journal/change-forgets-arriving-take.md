@@ -17,7 +17,8 @@ One second was too short. Beside a silent server, a library that has searched fo
 
 At first [a failover ended the 2 s](failover-ends-return-time.md), and [`why` misnamed them](why-blames-undecided-step.md).
 
-**What is left out.** A client that needs over 2 s to come back is treated as one whose request is still on its way.
+**What is left out.** A client that needs over 2 s to come back is treated as one whose request is still on its way, though it had reached the cluster.
+That is a known issue, which `DurableWaitingTest.evenIfItsClientIsSlowToRepeatIt` shows.
 
 **Cost.** A change of a connector with a `lossy` or a priority takes 2 s longer, in which the steps at those ports wait.
 

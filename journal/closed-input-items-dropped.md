@@ -25,3 +25,4 @@ needs `--force` to be undeployed.
 
 If 0.2.0 made the change, and the connector's own tokens can get into the same buffer, its items still pass for tokens: nothing stored tells
 them apart. Counting what exceeds the initial tokens was set aside, since spouts and counters fill buffers by themselves.
+That is a known issue, which `TokensTest.evenWhereATokenCanGetIntoTheirBuffer` shows.

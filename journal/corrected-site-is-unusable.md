@@ -11,6 +11,7 @@ Relabelling the shard instead would have moved connectors away from the site tha
 
 **Cost.** One more shard.
 
-**What is left.** If the old site has too few servers left, its shards run elsewhere, and `status` does not point that out.
+**What is left.** If the old site has too few servers left, its shards run elsewhere, and `status` does not point that out. A rule may even name a site that has no server any more.
+That is a known issue, which `RepairTest.aSiteThatItsLastServerHasLeftTakesNoConnector` shows. No fix was tried.
 
 **Test.** `RepairPlanTest`.

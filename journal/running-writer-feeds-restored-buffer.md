@@ -11,3 +11,4 @@
 **Test.** `SplitBufferTest.norDoesOneThatRanOnWhileTheReadingHalfWasPutBack` fails without the fix.
 
 **Limit.** Until the halves have talked, the writing half cannot tell a restore from an outage. What it accepts meanwhile is lost with the restore, and `undeploy --force` counts it.
+That breaks no promise, since [none covers](../docs/promises.md#what-is-not-promised) a shard of which two copies lose data.

@@ -30,4 +30,5 @@ It also made a 404 into a 503 at a server that had not heard of the undeploy yet
 may have acted. The kept outcomes settle that, so their 404 now stands. `HttpApiTest` showed it now and then.
 
 Keeping sessions open until their rounds end would have mended the script, but not a lost answer. `done` and `resume` still get 404 on a
-closed port, and so do [repeats for a name that 0.2.0 undeployed](old-undeploy-hides-outcome.md), until it is deployed again.
+closed port, which breaks no promise: the port is gone, neither call has acted, and the outcomes are there when it is deployed again.
+The 404 for [repeats for a name that 0.2.0 undeployed](old-undeploy-hides-outcome.md) is a known issue.

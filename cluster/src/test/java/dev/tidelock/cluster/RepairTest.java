@@ -2,6 +2,8 @@ package dev.tidelock.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
@@ -185,6 +187,23 @@ class RepairTest {
             assertThat(cluster.awaitWhole().shards())
                     .allMatch(each -> each.copies().size() == 3);
             assertThat(cluster.deploy("next", QUEUE).applied()).isTrue();
+        }
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void aSiteThatItsLastServerHasLeftTakesNoConnector() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            cluster.stop("c1");
+            cluster.sites.put("c1", "d");
+            cluster.start("c1");
+            cluster.awaitStatus(status -> status.shards().size() == 4);
+            cluster.awaitWhole();
+
+            Throwable refusal = catchThrowable(
+                    () -> cluster.deploy("queue", "main(in, out) { fifo<8>(in, out) }", TestCluster.at("*", "c")));
+
+            assumeThat(refusal).isNotNull();
         }
     }
 }

@@ -46,6 +46,9 @@ final class TestCluster implements AutoCloseable {
     /** For servers that are not to use the real one. */
     final Map<String, Disk> disks = new ConcurrentHashMap<>();
 
+    /** For servers whose site is not the first letter of their id. */
+    final Map<String, String> sites = new ConcurrentHashMap<>();
+
     private final Path directory;
     private final Map<String, Integer> ports = new LinkedHashMap<>();
     private final Map<String, RunningMember> running = new ConcurrentSkipListMap<>();
@@ -97,8 +100,8 @@ final class TestCluster implements AutoCloseable {
     MemberConfig config(String id, Path folder) {
         int dash = id.indexOf('-');
         String machine = "machine-" + (dash < 0 ? id : id.substring(0, dash));
-        Server self =
-                new Server(id, id.substring(0, 1), machine, "grpc-" + id, "http-" + id, peer(id), dash < 0 ? 0 : 0.5);
+        String site = sites.getOrDefault(id, id.substring(0, 1));
+        Server self = new Server(id, site, machine, "grpc-" + id, "http-" + id, peer(id), dash < 0 ? 0 : 0.5);
         var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), Objects.requireNonNull(ports.get(id)));
         return new MemberConfig(self, folder, listen, founders, expected, null, null, timing);
     }

@@ -1,9 +1,11 @@
 package dev.tidelock.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.reflect.Reflection;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -42,7 +44,11 @@ class UnfitDiskTest {
                         .allMatch(shard -> shard.leader() != null
                                 && shard.copies().size() == 3
                                 && !shard.copies().contains(server)));
-        assertThat(status.servers())
+        assertThat(isAway(status, server)).isTrue();
+    }
+
+    private static boolean isAway(Status.Reply status, String server) {
+        return status.servers().stream()
                 .anyMatch(each -> each.id().equals(server) && each.state().equals("away"));
     }
 
@@ -100,6 +106,33 @@ class UnfitDiskTest {
             }));
             cluster.start("c2");
             awaitRunningWithout(cluster, "c2");
+        }
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void evenIfAConnectorIsPlacedOnItBeforeTheDiskFails() {
+        var placed = new CompletableFuture<Boolean>();
+        try (TestCluster cluster = TestCluster.start(directory, Duration.ofSeconds(2), "a1", "b1", "c1")) {
+            cluster.disks.put("d1", intercepted(Disk.class, Disk.LOCAL, () -> {
+                placed.get();
+                throw new IOException("No space left on device");
+            }));
+            try {
+                cluster.start("d1");
+                cluster.awaitStatus(status -> status.shards().size() == 4 || isAway(status, "d1"));
+                var deploy = CompletableFuture.runAsync(
+                        () -> cluster.deploy("queue", "main(in, out) { fifo<8>(in, out) }", TestCluster.at("*", "d")));
+                cluster.awaitStatus(status -> !status.connectors().isEmpty() || deploy.isDone());
+            } finally {
+                placed.complete(true);
+            }
+            cluster.awaitStatus(status -> isAway(status, "d1"));
+
+            Deadline soon = Deadline.after(Duration.ofSeconds(2));
+            Status.Reply last = cluster.awaitStatus(status -> status.unavailable() == 0 || soon.passed());
+
+            assumeThat(last.unavailable()).isZero();
         }
     }
 }

@@ -1,11 +1,13 @@
 package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import dev.tidelock.model.PlacementRule;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,6 +125,37 @@ class TokensTest {
                 .containsExactly(item);
     }
 
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void evenWhereATokenCanGetIntoTheirBuffer() {
+        Definition closed =
+                Bequest.define("main(out) { fifofull<0>(s, t) %s(t, old) fifo<9>(old, out) }".formatted(PASS));
+        var items = new Stock(End.Kind.POP, "old->out", 5, 5, 0);
+        assertThat(Bequest.holders(closed)).contains(items.name());
+
+        assumeThat(Inheritance.undelivered(List.of(items), Bequest.withoutLineage(closed), () -> closed))
+                .containsExactly(items);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void aRingThatAnEarlierReleaseHasHalfRestartedEndsWithOneToken() {
+        PlacementRule[] split = {at("in", "a"), at("out", "a"), at("ready[2]", "b")};
+        String row = lanes(3, "sync", "%s").replaceAll("main.*", "").replace("lanes(", "main(");
+        String turn = "sequencer#2/turn[1]->sequencer#2/turn[2]";
+        Definition before = Bequest.define(row.formatted("sync"), split);
+        assertThat(Bequest.holders(before)).contains(turn);
+
+        // Release 0.2.0 finds no heir for this ring, so the part that it has installed at site a has a new token.
+        Bequest rest = new Bequest(
+                before,
+                name -> name.equals(turn) ? List.of("token") : List.of(),
+                Bequest.define(row.formatted(PASS), split),
+                Approval.BY_SUCCESSOR);
+
+        assumeThat(rest.places()).isEmpty();
+    }
+
     @Test
     void theDefinitionIsNotReadForBuffersThatPutsReach() {
         Layout layout = Bequest.withoutLineage(Bequest.define("main(in, out) { fifo1(in, out) }"));
@@ -133,6 +166,10 @@ class TokensTest {
         });
 
         assertThat(undelivered).isEqualTo(held);
+    }
+
+    private static PlacementRule at(String nodes, String site) {
+        return new PlacementRule(nodes, site, null, false);
     }
 
     private static String lanes(int count, String first, String last) {

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.engine.Session.NO_TIMEOUT;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
@@ -337,6 +338,22 @@ class DurableWaitingTest {
         reader.session.take(2, NO_TIMEOUT);
         cluster.run(20);
         assertThat(reader.taken).as("once that time is over, the lossy loses").hasSize(1);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void evenIfItsClientIsSlowToRepeatIt() {
+        cluster.host(0).engine.admin().freeze(1, true, () -> {});
+        cluster.run(5);
+        takeOne(NO_TIMEOUT);
+        reopen(0);
+        cluster.open("in", "writer").put(item(1));
+        cluster.run(2500);
+
+        Service reader = takeOne(NO_TIMEOUT);
+        cluster.run(400);
+
+        assumeThat(reader.taken).containsExactly(item(1));
     }
 
     @ParameterizedTest

@@ -57,6 +57,23 @@ class LatePartnersTest {
         assumeThat(reader.taken).doesNotContain(item(2));
     }
 
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    @Test
+    void norDoesATakeBehindItsClientsEarlierOne() {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<4>(in, out) }", "in=0 out=0");
+        Service reader = cluster.open("out");
+        Service writer = cluster.open("in");
+        reader.take();
+        reader.session.take(2, 0);
+        cluster.run(250);
+
+        writer.put(item(1));
+        writer.put(item(2));
+        cluster.run(1000);
+
+        assumeThat(reader.taken).doesNotContain(item(2));
+    }
+
     @Test
     void butItGetsOneThatWasInTime() {
         Lockstep cluster = new Lockstep(MERGER, "out=0 near=0 far=1");
