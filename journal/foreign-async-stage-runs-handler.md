@@ -8,9 +8,12 @@
 
 **Fix.** The JDK first calls the argument's `toCompletableFuture`. That now gives a relay if the stack shows that an `Async` method of `CompletableFuture` is the caller. Python and TypeScript run a future's handlers on one thread.
 
-**Cost.** Each `toCompletableFuture` of an unfinished future looks at a few frames of the stack. That includes each `Async` handler, but no plain one.
+**Mended after another independent model tester's attempt** (`faults/async_stage_on_done_future_runs_handler.py`). At first a future that was done gave no relay. But its later handlers may be waiting for an
+earlier one, and up to 254 of 600 items were lost that way.
 
-**Tests.** `UnsharedFutureTest.handlersRunInOrderBeside` with `foreign`, and `anotherFuturesAsyncStagesShareOneRelay`, fail without the fix. The script passed in three runs of three.
+**Cost.** Each `toCompletableFuture` looks at a few frames of the stack. That includes each `Async` handler, but no plain one.
+
+**Tests.** `UnsharedFutureTest.handlersRunInOrderBeside` with `foreign` and `foreign when done`, and `anotherFuturesAsyncStagesShareOneRelay`, fail without the fix. The script passed in three runs of three.
 
 | Set aside | Why |
 |---|---|

@@ -26,8 +26,12 @@ abstract class UnsharedFuture<T> extends CompletableFuture<T> {
     /** The JDK calls nothing else on the argument of a {@code thenCombineAsync}. All other callers need this very future. */
     @Override
     public CompletableFuture<T> toCompletableFuture() {
-        if (isDone() || !StackWalker.getInstance().walk(UnsharedFuture::attachesAsyncStage)) {
+        if (!StackWalker.getInstance().walk(UnsharedFuture::attachesAsyncStage)) {
             return this;
+        }
+        if (isDone()) {
+            // Handlers may be left, and the shared relay among them.
+            return relay();
         }
         CompletableFuture<T> shared = foreignRelay;
         if (shared == null) {

@@ -25,7 +25,7 @@ class UnsharedFutureTest extends ClientFixture {
     private final PortWriter writer = connection.writer("queue/in", "crane");
 
     @ParameterizedTest
-    @ValueSource(strings = {"join", "get", "async", "foreign"})
+    @ValueSource(strings = {"join", "get", "async", "foreign", "foreign when done"})
     void handlersRunInOrderBeside(String other) {
         List<Long> handled = new CopyOnWriteArrayList<>();
         List<CompletableFuture<Outcome>> takes = new ArrayList<>();
@@ -42,6 +42,11 @@ class UnsharedFutureTest extends ClientFixture {
                 stages.add(take.thenRunAsync(() -> {}));
             } else if (other.equals("foreign")) {
                 stages.add(CompletableFuture.completedFuture("settings").runAfterBothAsync(take, () -> {}));
+            } else if (other.equals("foreign when done")) {
+                stages.add(take.thenRun(() -> {
+                    var unused = CompletableFuture.completedFuture("settings").runAfterBothAsync(take, () -> {});
+                    pause(10);
+                }));
             }
         }
 
