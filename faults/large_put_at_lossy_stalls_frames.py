@@ -3,7 +3,8 @@
 
 Many connectors keep one shard busy, each with one put of 100 KB at a time. Another has a `lossy` there, and gets puts
 of 2 MB. A third passes small items from another site to that shard, and none may wait as long as eight of the busy
-connectors' puts do. With `--control` the large puts go to a connector without a `lossy`.
+connectors' puts do. With `--control` the large puts go to a connector without a `lossy`. With `--lossies` the busy
+connectors have one too.
 """
 
 import time
@@ -14,9 +15,9 @@ from sites import Client, Sites, pins
 
 
 def case() -> Verdict:
-    args = options(control=False, connectors=220, rtt=120, seconds=20)
+    args = options(control=False, lossies=False, connectors=220, rtt=120, seconds=20)
     with Sites("--rtt", ",".join(f"{pair}={args.rtt}ms" for pair in ("a-b", "a-c", "b-c")), heap="1g") as c:
-        shard = BusyShard(c, args.connectors)
+        shard = BusyShard(c, args.connectors, args.lossies)
         c.deploy("across", "(in, out) { sync(in, out) }", pins(a="out", b="in"))
         writer, reader = Client(c, "across/in", "w", 1), Client(c, "across/out", "r", 0)
         shard.start()

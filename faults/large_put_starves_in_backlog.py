@@ -22,11 +22,12 @@ LARGE = "(in, out, src, tap) { variable(in, out) lossy(src, tap) }"
 class BusyShard:
     """The first server's shard, with the connectors `large` and `small`, and many more that keep it busy."""
 
-    def __init__(self, c: Cluster, connectors: int) -> None:
+    def __init__(self, c: Cluster, connectors: int, lossies: bool = False) -> None:
         c.await_health()
         c.call("balancer", {"on": False}).check()
         c.deploy("large", LARGE, pins(a="in out tap", b="src"), "import reo.variable;")
-        c.deploy("small", "(in, out) { variable(in, out) }", c.site_of(0), "import reo.variable;")
+        small = LARGE if lossies else "(in, out) { variable(in, out) }"
+        c.deploy("small", small, c.site_of(0), "import reo.variable;")
         connector = c.call("describe", {"connector": "small"}).check().body["connector"]
         body = {"connector": connector, "placement": [{"nodes": "*", "site": c.servers[0].site}]}
         self.names = names = [f"c{n}" for n in range(connectors)]

@@ -12,6 +12,9 @@ A flood that has had its batch in turn gets no more. The steps take 0.7 s at mos
 
 **A first try** left admin orders waiting for the turn of a large put that had already run, and `large_put_starves_in_backlog` failed on its `inspect`. An order now runs as soon as it is the oldest task.
 
+**Mended after another independent model tester's attempt** (`--lossies`). If the busy connectors had a `lossy` too, their requests used up those bytes in turn, and steps still took up to 24 s.
+Now only requests that are older than the oldest frame count (`InboxTest.norIfAllTheBusyConnectorsHaveALossy`).
+
 **Set aside.** Undoing the cause would bring back the lost items. Following only requests at the `lossy`'s own port is not enough, since those wait behind their connector's large put.
 
 **Cost.** While frames wait in a backlog, they and the connectors with a `lossy` or a priority can take about half of the shard. Such a batch also scans the backlog.

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class FairQueue<T> {
     private int mostSources = 1;
     private long lastEnd;
     private long added;
+    private long lastServed;
 
     /** Returns its end. It follows the element whose end is {@code afterEnd}, which is 0 for none. */
     long add(@Nullable Object source, long bytes, T element, long afterEnd) {
@@ -71,9 +73,22 @@ final class FairQueue<T> {
         return () -> due.hasNext() ? serve(due.next()) : null;
     }
 
+    /** Tells whether the element that was polled last came before all that {@code source} has here now. */
+    BooleanSupplier cameBefore(Object source) {
+        long first = lastPlaces.containsKey(source)
+                ? byAge.stream()
+                        .filter(place -> source.equals(place.source()))
+                        .findFirst()
+                        .orElseThrow()
+                        .number()
+                : added;
+        return () -> lastServed < first;
+    }
+
     private T serve(Place<T> place) {
         places.remove(place);
         byAge.remove(place);
+        lastServed = place.number();
         if (places.isEmpty()) {
             servedBytes = Math.max(servedBytes, lastEnd);
             mostSources = 1;

@@ -4,6 +4,7 @@ import dev.tidelock.engine.Engine;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -126,9 +127,12 @@ final class Inbox {
         }
         Supplier<@Nullable Task> tasks = inOrder ? this::nextArrival : backlog::poll;
         Batch batch = new Batch(engine);
+        BooleanSupplier beforeFrames = backlog.cameBefore(Source.FRAMES);
         for (Task task; batch.taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
             batch.run(task);
-            batch.takenForFrames += !inOrder && batch.isForFrames(task.source()) ? task.bytes() : 0;
+            // A later request brings the oldest frame no nearer its turn.
+            boolean helps = task.source() == Source.FRAMES || beforeFrames.getAsBoolean();
+            batch.takenForFrames += !inOrder && helps && batch.isForFrames(task.source()) ? task.bytes() : 0;
         }
         batch.catchUpWithFrames();
         bytes.addAndGet(-batch.taken);

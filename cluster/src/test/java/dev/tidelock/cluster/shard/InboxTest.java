@@ -101,6 +101,17 @@ class InboxTest {
     }
 
     @Test
+    void norIfAllTheBusyConnectorsHaveALossy() {
+        inbox.addRequest("large", 1 << 20, note("large put"));
+        inbox.addFrame(100, note("frame"));
+        IntStream.range(0, 1000).forEach(task -> inbox.addRequest("busy" + task % 100, 100_000, _ -> {}));
+
+        inbox.runBatch(Reflection.newProxy(Engine.class, (_, _, _) -> true));
+
+        assertThat(ran).containsExactly("large put", "frame");
+    }
+
+    @Test
     void aFloodThatFramesFollowLeavesOtherConnectorsTheirTurns() {
         IntStream.range(0, 80).forEach(_ -> inbox.addRequest("lossy", 4 << 20, note("flood")));
         inbox.addFrame(100, _ -> {});
