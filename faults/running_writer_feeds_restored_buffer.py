@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """A buffer's ends are on two shards with no server in common. Every copy of the reading end's shard is put back from a
 backup, while the writing end's runs on. That costs what the shard did since. But a put that comes once `status` has
-named the connector is delivered or refused (B2). `--control` only restarts the reading end's servers."""
+named the connector is delivered or refused (B2). `--control` only restarts the reading end's servers.
+
+With `--way older` the backup is from before the deploy. With `--way recover` the shard is started empty instead."""
 
 import time
 
@@ -13,7 +15,7 @@ PUTS = 50
 
 
 def case() -> Verdict:
-    args = options(control=False)
+    args = options(control=False, way=("backup", "older", "recover"))
     with BackedUp(heap="256m") as c:
 
         def launch(server: int) -> None:
@@ -27,6 +29,7 @@ def case() -> Verdict:
             launch(server)
             require(until(lambda: len(c.status()["servers"]) == 9 - server, 30), "it did not join")
         require(c.becomes_healthy(6), c.waits())
+        c.back_up("older")
         c.deploy("q", QUEUE, pins(a="in", d="out"))
         writing, reading = c.fragment("q", "in"), c.fragment("q", "out")
         holders = [c.index(server) for server in reading["copies"]]
@@ -39,10 +42,14 @@ def case() -> Verdict:
         time.sleep(1)
         for server in holders:
             c.stop(server)
-        for server in holders:
-            if not args.control:
-                c.put_back("backup", server, f"groups/shard-{reading['shard']}")
-            launch(server)
+        if args.way == "recover" and not args.control:
+            time.sleep(3)
+            c.cli("recover", "--shard", reading["shard"], "--from", "s2", "--yes").check()
+        else:
+            for server in holders:
+                if not args.control:
+                    c.put_back(args.way, server, f"groups/shard-{reading['shard']}")
+                launch(server)
         require(until(lambda: c.healthy() if args.control else " q" in "".join(c.waits()), 60), c.waits())
         time.sleep(3)
         say("status:", c.waits())

@@ -68,6 +68,22 @@ class SplitBufferTest {
         assertThat(put("late", 2, 2).completions()).isZero();
     }
 
+    @Test
+    void butItKeepsItsPlacesWhileTheReadingHalfFailsOver() {
+        Service in = cluster.open("in");
+        cluster.spread(200);
+        cluster.run(1000);
+
+        cluster.elect(1);
+        for (int item = 1; item <= 4; item++) {
+            cluster.run(50);
+            in.poll(0, Service.item(item));
+        }
+        cluster.run(1000);
+
+        assertThat(in.completions()).isEqualTo(4);
+    }
+
     private Service put(String client, long first, long last) {
         Service writer = cluster.open("in", client);
         LongStream.rangeClosed(first, last).mapToObj(Service::item).forEach(writer::put);
