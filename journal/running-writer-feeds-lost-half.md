@@ -12,4 +12,4 @@
 
 **Not built.** The shard that knows of the loss could answer for the missing half. That needs a new message, which must never be sent for a part that is only still to be installed or to arrive.
 
-**Test.** `running_writer_feeds_restored_buffer --way older` and `--way recover` are expected to fail.
+**Test.** `running_writer_feeds_restored_buffer --way older` is expected to fail. `--way recover` shows it too.
