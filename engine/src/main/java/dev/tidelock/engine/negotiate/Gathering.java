@@ -3,6 +3,7 @@ package dev.tidelock.engine.negotiate;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
@@ -179,11 +180,13 @@ final class Gathering {
                 && missing.stream().anyMatch(end -> end.kind().port());
     }
 
-    /** A request that expires before a round can reach it is of no help. */
+    /** A request that expires before a round can reach it is of no help. Its port is reserved, so it outstays its timeout. */
     private static boolean isThereToStay(LiveEnd end, View view) {
         Lane first = end.first();
         return view.isAvailable(end.viewIndex)
-                && (first == null || end.piece.isOwn() || first.nanosLeft() > end.piece.votes.lateNanos() / 2);
+                && (first == null
+                        || end.piece.isOwn()
+                        || first.nanosLeft() > end.piece.votes.lateNanos() / 2 - Overdue.RESERVED_STAY_NANOS);
     }
 
     private void review() {

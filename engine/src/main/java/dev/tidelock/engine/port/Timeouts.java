@@ -24,7 +24,7 @@ final class Timeouts implements Overdue {
     private static final long LOOK_NANOS = GRACE_NANOS / 3;
 
     /** How much of it a request may stay at a port that {@linkplain PortEnd#linger lingers}, or wait for a buffer. */
-    private static final long LINGER_NANOS = 2 * GRACE_NANOS / 3;
+    private static final long LINGER_NANOS = RESERVED_STAY_NANOS;
 
     /** How long a take stays for a round that counts on it. It is not held, so it can still be refused after that. */
     private static final long COUNTED_NANOS = GRACE_NANOS + LINGER_NANOS - LOOK_NANOS / 2;

@@ -268,6 +268,44 @@ class ChurnTest {
         assumeThat(servedByPolls(MERGER, placement, 0, roundTripMillis)).contains("far");
     }
 
+    @ParameterizedTest
+    @CsvSource({"sync, 15, 40", "sync, 0, 40", "sync, 0, 10", "lossy, 15, 40", "lossy, 0, 40"})
+    void anEagerPollerGetsItemsFromAFarBroadcast(String channel, int timeoutMillis, int roundTripMillis) {
+        assertThat(longestGapOfEagerPoller(channel, timeoutMillis, roundTripMillis))
+                .isLessThan(1000);
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void evenIfItsTakesKeepTheWriterInRoundsThatComeTooLate() {
+        assumeThat(longestGapOfEagerPoller("lossy", 50, 150)).isLessThan(3000);
+    }
+
+    /** Nobody reads behind a lossy. */
+    private static long longestGapOfEagerPoller(String channel, int timeoutMillis, int roundTripMillis) {
+        Lockstep cluster = new Lockstep("(in, x, y) { %s(in, x) sync(in, y) }".formatted(channel), "in=0 x=1 y=1");
+        Service writer = cluster.open("in");
+        Service patient = cluster.open("x");
+        Service poller = cluster.open("y");
+        Runnable partners = () -> {
+            writer.keepOpen(1);
+            patient.keepOpen(channel.equals("sync") ? 1 : 0);
+        };
+        cluster.spread(roundTripMillis);
+        cluster.run(1000, partners);
+        SplittableRandom random = new SplittableRandom(1);
+        long startMillis = cluster.millis();
+
+        cluster.run(10_000, () -> {
+            partners.run();
+            if (random.nextInt(10) == 0) {
+                poller.poll(timeoutMillis);
+            }
+        });
+
+        return poller.longestGapMillis(startMillis);
+    }
+
     @Test
     void aBriefTakeIsRefusedAtOnceIfNoWriterWaits() {
         Lockstep cluster = new Lockstep(MERGER, "poll=1 near=1 far=0");
