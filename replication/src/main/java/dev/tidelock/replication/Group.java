@@ -1,6 +1,7 @@
 package dev.tidelock.replication;
 
 import dev.tidelock.replication.raft.Position;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,16 @@ public interface Group extends Appender, AutoCloseable {
         void completed(boolean committed);
     }
 
+    /** A pause in a leader's commits. */
+    @FunctionalInterface
+    interface Hold {
+        /**
+         * Lets commits go on, and gives the state that was the group's latest committed one throughout the hold. It fails
+         * if the hold has run out, or if another copy may have led meanwhile.
+         */
+        CompletableFuture<StateMachine.Snapshot> release();
+    }
+
     String id();
 
     /** The server that this copy takes for the leader. Cheap, and never blocks. */
@@ -47,6 +58,12 @@ public interface Group extends Appender, AutoCloseable {
      * or is ever started again, the group may split in two. Destroy the others' data first.
      */
     CompletableFuture<Void> forceMembers(Collection<String> survivors);
+
+    /**
+     * On the leader: commits nothing until the hold is released, or the time is up. Records are still appended and copied.
+     * Groups whose holds overlap give states of one instant. The future completes on the loop, so do not block it.
+     */
+    CompletableFuture<Hold> holdCommits(Duration longest);
 
     GroupStatus status();
 

@@ -16,6 +16,7 @@ import dev.tidelock.replication.storage.Storage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -253,8 +254,13 @@ public final class Replica implements Group {
         return onRun((present, done) -> present.change(changes -> changes.regroup(wanted, done)));
     }
 
-    private CompletableFuture<Void> onRun(BiConsumer<Run, CompletableFuture<Void>> request) {
-        var done = new CompletableFuture<Void>();
+    @Override
+    public CompletableFuture<Hold> holdCommits(Duration longest) {
+        return onRun((present, held) -> present.holdCommits(longest, held));
+    }
+
+    private <T> CompletableFuture<T> onRun(BiConsumer<Run, CompletableFuture<T>> request) {
+        var done = new CompletableFuture<T>();
         loop.execute(() -> {
             Run present = run;
             if (present != null) {

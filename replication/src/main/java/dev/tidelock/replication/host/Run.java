@@ -4,6 +4,7 @@ import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.raft.Host;
+import dev.tidelock.replication.raft.Leader;
 import dev.tidelock.replication.raft.Message;
 import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.raft.Raft;
@@ -11,9 +12,11 @@ import dev.tidelock.replication.raft.Write;
 import dev.tidelock.replication.storage.Entry;
 import dev.tidelock.replication.storage.Storage;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +66,7 @@ final class Run implements Host {
     }
 
     /** On the loop: gives Raft an input, and acts on what has changed. */
-    private synchronized void step(Runnable input) {
+    synchronized void step(Runnable input) {
         if (over) {
             return;
         }
@@ -145,6 +148,18 @@ final class Run implements Host {
         Applier.Proposal proposal = applier.admit(term, completion);
         if (proposal != null) {
             step(() -> applier.propose(proposal, record));
+        }
+    }
+
+    void holdCommits(Duration longest, CompletableFuture<Group.Hold> held) {
+        Leader serving = over || applier.servingTerm() == 0 ? null : raft.leading();
+        long number = serving == null ? 0 : serving.holdCommits(longest.toNanos());
+        if (serving == null || number == 0) {
+            held.completeExceptionally(new IOException(
+                    setting.self + (serving == null ? " does not lead " : " is already holding ") + setting.groupId));
+        } else {
+            tick();
+            held.complete(new CommitHold(this, serving, number));
         }
     }
 

@@ -38,6 +38,8 @@ public final class Leader {
 
     private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final long NOT_HELD = Long.MAX_VALUE;
+
     private final Raft raft;
     private final Host host;
     private final RaftLog log;
@@ -50,6 +52,8 @@ public final class Leader {
     private long wantedAfterIndex;
     private @Nullable String successor;
     private long handoverEndsNanos;
+    private long holds;
+    private long holdEndsNanos = NOT_HELD;
     private boolean ended;
 
     Leader(Raft raft) {
@@ -99,6 +103,25 @@ public final class Leader {
         }
     }
 
+    /** Keeps the commit index where it is, for this long at most. Returns the hold's number, or 0 if one is in force. */
+    public long holdCommits(long nanos) {
+        if (holdEndsNanos != NOT_HELD) {
+            return 0;
+        }
+        holdEndsNanos = host.nowNanos() + nanos;
+        return ++holds;
+    }
+
+    /** Whether the commit index has stood still since that hold began. */
+    public boolean isHolding(long hold) {
+        return !ended && hold == holds && holdEndsNanos != NOT_HELD;
+    }
+
+    public void releaseCommits() {
+        holdEndsNanos = NOT_HELD;
+        advance();
+    }
+
     /** Changes the members to these, which include this one, once the new ones have caught up. Null gives that up. */
     public void seekMembers(@Nullable Members members) {
         if (ended) {
@@ -138,11 +161,17 @@ public final class Leader {
 
     long dueNanos() {
         long due = Math.min(heartbeatNanos, quorumLostNanos() - (warned ? 0 : WARNING_NANOS));
+        due = Math.min(due, holdEndsNanos);
         return successor == null ? due : Math.min(due, handoverEndsNanos);
     }
 
     void tick() {
         long now = host.nowNanos();
+        if (now >= holdEndsNanos) {
+            // That may end the term. If it does not, whatever else is due causes another tick.
+            releaseCommits();
+            return;
+        }
         long lostNanos = quorumLostNanos();
         boolean endangered = now >= lostNanos - WARNING_NANOS;
         if (endangered && !warned) {
@@ -244,7 +273,7 @@ public final class Leader {
             reached = Math.min(reached, log.savedIndex());
         }
         // An entry of an earlier term can be on a majority, and yet be replaced.
-        if (reached >= firstIndex) {
+        if (reached >= firstIndex && holdEndsNanos == NOT_HELD) {
             log.commitTo(reached);
         }
         if (successor != null) {
