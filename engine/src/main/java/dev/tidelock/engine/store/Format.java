@@ -5,13 +5,10 @@ package dev.tidelock.engine.store;
  * in a record, and referred to by number after that.
  */
 public final class Format {
-    /** The latest that this release reads. A record has the lowest that covers its effects, so older servers can follow. */
-    public static final int VERSION = 4;
+    /** What this release writes. It reads all from {@link #FIRST_VERSION} on. */
+    public static final int VERSION = 5;
 
     static final int FIRST_VERSION = 1;
-    public static final int PLEDGES_VERSION = 2;
-    static final int WAITING_VERSION = 3;
-    static final int GENERATIONS_VERSION = 4;
 
     static final int SELECT = 1;
     static final int INSTALL = 2;
@@ -32,17 +29,17 @@ public final class Format {
     static final int COMMIT = 17;
     static final int SETTLE = 18;
 
-    // From PLEDGES_VERSION on.
+    // From version 2 on.
     static final int PLEDGE = 19;
     static final int UNPLEDGE = 20;
     static final int PREPARE_COPY = 21;
 
-    // From WAITING_VERSION on.
+    // From version 3 on.
     static final int AWAIT = 22;
     static final int WITHDRAW = 23;
     static final int LOCATE = 24;
 
-    // From GENERATIONS_VERSION on.
+    // From version 4 on.
     static final int GENERATION = 25;
     static final int TOMBSTONE = 26;
     static final int SINCE = 27;

@@ -17,7 +17,6 @@ public final class RecordWriter {
     private IdentityHashMap<Value, Integer> values = new IdentityHashMap<>();
     private int valuesWritten;
     private boolean series;
-    private int version = Format.FIRST_VERSION;
     private long lastStep;
     private boolean empty = true;
 
@@ -40,26 +39,10 @@ public final class RecordWriter {
     public void write(Effect effect) {
         try {
             if (empty) {
-                numbers(version);
+                number(Format.VERSION);
                 empty = false;
             }
             encode(effect);
-            if (effect instanceof Effect.Pledge
-                    || effect instanceof Effect.Unpledge
-                    || effect instanceof Effect.PrepareCopy) {
-                version = Math.max(version, Format.PLEDGES_VERSION);
-            } else if (effect instanceof Effect.Await
-                    || effect instanceof Effect.Withdraw
-                    || effect instanceof Effect.Locate) {
-                version = Math.max(version, Format.WAITING_VERSION);
-            } else if (effect instanceof Effect.Generation
-                    || effect instanceof Effect.Tombstone
-                    || effect instanceof Effect.Since
-                    || effect instanceof Effect.Bundle
-                    || effect instanceof Effect.Returns
-                    || effect instanceof Effect.Steps) {
-                version = Format.GENERATIONS_VERSION;
-            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -73,18 +56,12 @@ public final class RecordWriter {
     /** As {@link #finish()}, with so many free bytes before the record. */
     public byte[] finish(int headroom) {
         byte[] record = bytes.finish(headroom);
-        if (!empty) {
-            // The version takes one byte, and is known only now.
-            record[headroom] = (byte) CodedOutputStream.encodeZigZag32(version);
-        }
-
         if (!series && !values.isEmpty()) {
             valuesWritten = 0;
             values = new IdentityHashMap<>(values.size());
         }
         lastStep = 0;
         empty = true;
-        version = Format.FIRST_VERSION;
         return record;
     }
 

@@ -63,9 +63,12 @@ final class Samples {
     private static List<Effect> generationEffects() {
         RecordWriter bundled = new RecordWriter();
         bundled.write(new Effect.Use(OUT, 9, 15, 0, BYTES, null));
+        // Release 0.3.0 wrote this inner record in format 1.
+        ByteString packed =
+                ByteString.copyFrom(new byte[] {2}).concat(bundled.finish().substring(1));
         return List.of(
                 new Effect.AddClient(OUT, 9, "gone", 7),
-                new Effect.Bundle(OUT, 9, 7, 7, 1, 91, new Value(bundled.finish(), true)),
+                new Effect.Bundle(OUT, 9, 7, 7, 1, 91, new Value(packed, true)),
                 new Effect.Generation(IN, 0, Long.MAX_VALUE, 0),
                 new Effect.Generation(OUT, 9, 12, 1),
                 new Effect.Generation(OUT, 0, 13, 3),

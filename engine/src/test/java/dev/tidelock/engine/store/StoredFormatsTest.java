@@ -16,8 +16,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every release must read what every earlier one stored. */
 class StoredFormatsTest {
+    private static final int LAST_RELEASED = 4;
+
     static IntStream versions() {
-        return IntStream.rangeClosed(1, Format.VERSION);
+        return IntStream.rangeClosed(1, LAST_RELEASED);
     }
 
     @ParameterizedTest
@@ -43,15 +45,16 @@ class StoredFormatsTest {
         assertThat(contents(part)).isEqualTo(contents(Samples.store(version).part(2)));
     }
 
-    @ParameterizedTest
-    @MethodSource("versions")
-    void aRecordHasTheLowestVersionThatCoversIt(int version) throws IOException {
-        RecordWriter record = new RecordWriter();
-        Samples.effects(Format.VERSION).forEach(record::write);
-        record.finish();
-        Samples.effects(version).forEach(record::write);
+    @Test
+    void everyEffectIsReadAsItWasWritten() throws IOException {
+        RecordWriter writer = new RecordWriter();
+        Samples.effects(Format.VERSION).forEach(writer::write);
+        ByteString record = writer.finish();
+        List<Effect> read = new ArrayList<>();
+        RecordReader.read(record, read::add);
 
-        assertThat(record.finish().newCodedInput().readSInt32()).isEqualTo(version);
+        assertThat(record.newCodedInput().readSInt32()).isEqualTo(Format.VERSION);
+        assertThat(meanings(read)).isEqualTo(meanings(Samples.effects(Format.VERSION)));
     }
 
     @Test
