@@ -7,7 +7,9 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
@@ -47,18 +49,24 @@ class ArchitectureTest {
                             "verify",
                             "bench")));
 
+    private static final Pattern TIME_OF_DAY = Pattern.compile(String.join(
+            "|",
+            "java\\.lang\\.System\\.currentTimeMillis",
+            "java\\.util\\.(Date|Calendar)\\..*",
+            "java\\.time\\.((Clock|InstantSource)\\..*|\\w+\\.now)"));
+
     /** Threads, sockets, files, clocks and random sources, matched against OWNER.MEMBER of each call. */
     private static final Pattern OUTSIDE_WORLD = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.(Thread|Runtime|Process\\w*)[.$].*",
-            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode|getenv|in|out|err)",
+            "java\\.lang\\.System\\.(nanoTime|identityHashCode|getenv|in|out|err)",
             "java\\.lang\\.(Strict)?Math\\.random",
             "java\\.util\\.concurrent\\.(\\w*Executor\\w*|ForkJoin\\w*|CompletableFuture|ThreadLocalRandom|locks)\\..*",
-            "java\\.util\\.(Timer|Date|Calendar|\\w*Random|random)\\..*",
+            "java\\.util\\.(Timer|\\w*Random|random)\\..*",
             "java\\.util\\.(UUID\\.randomUUID|Collections\\.shuffle)",
             "java\\.util\\..*\\.parallel\\w*",
             "java\\.security\\.SecureRandom\\..*",
-            "java\\.time\\.((Clock|InstantSource)\\..*|\\w+\\.now)",
+            TIME_OF_DAY.pattern(),
             "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
             "java\\.net\\.(?!URL(En|De)coder\\.).*",
             "(java\\.nio\\.file|java\\.nio\\.channels|io\\.netty|io\\.grpc)\\..*",
@@ -100,11 +108,29 @@ class ArchitectureTest {
                 .should()
                 .accessTargetWhere(describe(
                         "it is a thread, socket, file, clock or random source",
-                        access -> OUTSIDE_WORLD
-                                .matcher(access.getTargetOwner().getName() + "." + access.getName())
-                                .matches()))
+                        access -> isOneOf(OUTSIDE_WORLD, access)))
                 .because("a seed must replay a simulation exactly")
                 .check(PRODUCT);
+    }
+
+    @Test
+    void noTimeOfDayReachesAnEngine() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages("engine"), packages("cluster.shard"))
+                .should()
+                .accessTargetWhere(describe("it is the time of day", access -> isOneOf(TIME_OF_DAY, access)))
+                .because("a wrong clock must not change the order of service")
+                .check(PRODUCT);
+        assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
+                .as("what an engine can ask of its host")
+                .extracting(JavaMethod::getName)
+                .containsExactlyInAnyOrder("nanos", "turnNanos", "runAside", "suspects");
+    }
+
+    private static boolean isOneOf(Pattern members, JavaAccess<?> access) {
+        return members.matcher(access.getTargetOwner().getName() + "." + access.getName())
+                .matches();
     }
 
     private static String packages(String module) {

@@ -7,7 +7,6 @@ import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.NearestWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Bearings;
-import dev.tidelock.cluster.control.ClockExchange;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Distances;
 import dev.tidelock.cluster.control.Follower;
@@ -97,9 +96,7 @@ final class RunningMember implements Member {
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders);
         Tally tally = new Tally();
-        ClockExchange clock = new ClockExchange(self.id(), calls, folder);
-        copies = new Copies(
-                transport, replication, folder, view, leaders, tally, controller, this::catchUp, clock::timeNanos);
+        copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::catchUp);
         pieces.register(Commons.OF_PROCESS.watchShards(copies::heapBytes)::run);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
@@ -126,7 +123,6 @@ final class RunningMember implements Member {
         new Taps(self.id(), copies, calls).serve();
         new Regrouping(self.id(), copies, view).serve(calls);
         service.start(leaders, copies);
-        clock.start(view, leaders, copies);
         steward.start();
         pieces.register(steward::close);
         follower.start(steward::found, steward::join);

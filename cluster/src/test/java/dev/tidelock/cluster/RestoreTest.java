@@ -18,7 +18,6 @@ import dev.tidelock.model.PlacementRule;
 import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -471,30 +470,6 @@ class RestoreTest {
                             .shards())
                     .extracting(Status.ShardStatus::id)
                     .containsExactlyInAnyOrder(1, 2, 3, 5);
-        }
-    }
-
-    @Test
-    void aServerWhoseTimeIsWrongTakesTheOthersAndSavesIt() throws IOException {
-        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
-            Path offset = cluster.folder("a1").resolve("clock.offset");
-            long hour = Duration.ofHours(1).toNanos();
-            cluster.stop("a1");
-            // The others must have kept their time for longer than any answer can take.
-            Waiting.sleep(A_START);
-            Files.writeString(offset, Long.toString(hour));
-
-            cluster.start("a1");
-
-            TestCluster.await(() -> savedNumber(offset), nanos -> Math.abs(nanos) < hour / 2);
-        }
-    }
-
-    private static long savedNumber(Path file) {
-        try {
-            return Long.parseLong(Files.readString(file));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

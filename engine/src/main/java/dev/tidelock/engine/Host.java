@@ -35,11 +35,6 @@ public interface Host {
     /** A clock that goes on within a turn. It only shares out the processor. Jobs read it too. */
     long nanos();
 
-    /** Since 1970, as well as the host knows. It tells a later leader how long a saved request has waited. */
-    default long timeOfDayNanos() {
-        return 0;
-    }
-
     /** About how long a turn may fire, and a search may go on within it. With 0, every search is made aside. */
     default long turnNanos() {
         return 2_000_000;

@@ -25,7 +25,7 @@ class LayersTest {
             layer("store", ""),
             layer("link", "proto store"),
             layer("turn", "store link"),
-            layer("part", "proto store turn"),
+            layer("part", "link proto store turn"),
             layer("end", "proto store link turn part"),
             layer("port", "store turn part end"),
             layer("buffer", "proto store link turn part end"),

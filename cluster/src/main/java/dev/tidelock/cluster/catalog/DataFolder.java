@@ -29,7 +29,6 @@ public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final String VIEW = "catalog.json.gz";
     private static final String TENURES = "copies.json.gz";
-    private static final String CLOCK = "clock.offset";
 
     /** Holds the time at which the file system made {@link #VIEW}, which no copy of that file shares. */
     private static final String SEAL = "catalog.seal";
@@ -196,21 +195,6 @@ public final class DataFolder implements AutoCloseable {
     public void saveTenures(Map<Integer, Long> versions) throws IOException {
         disk.replace(
                 directory.resolve(TENURES), Codec.pack(new Tenures(versions)).toByteArray());
-    }
-
-    /** How far the servers' shared time was ahead of this one's time of day. It is 0 if that must be learned again. */
-    public long loadClockOffsetNanos() {
-        Path file = directory.resolve(CLOCK);
-        try {
-            return disk.kind(file) == Disk.Kind.NOTHING ? 0 : Long.parseLong(Files.readString(file));
-        } catch (IOException | NumberFormatException e) {
-            LOG.warn("{} cannot be read, and will be learned again: {}", file, e.getMessage());
-            return 0;
-        }
-    }
-
-    public void saveClockOffsetNanos(long nanos) throws IOException {
-        disk.replace(directory.resolve(CLOCK), Long.toString(nanos).getBytes(UTF_8));
     }
 
     @Override

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +56,7 @@ public final class Copies {
             Leaders leaders,
             Tally tally,
             Copy.CatalogDuty duty,
-            Copy.CatchUp catchUp,
-            LongSupplier timeOfDayNanos) {
+            Copy.CatchUp catchUp) {
         this.self = transport.serverId();
         this.replication = replication;
         fitness = new Fitness(folder);
@@ -72,8 +70,7 @@ public final class Copies {
                 new Frames(transport, leaders, running::get, tally),
                 tally,
                 duty,
-                catchUp,
-                timeOfDayNanos);
+                catchUp);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 

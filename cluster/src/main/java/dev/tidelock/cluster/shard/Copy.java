@@ -23,7 +23,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,8 +56,7 @@ public final class Copy implements LocalCopy {
             Frames frames,
             Tally tally,
             CatalogDuty duty,
-            CatchUp catchUp,
-            LongSupplier timeOfDayNanos) {}
+            CatchUp catchUp) {}
 
     private final int shard;
     private final Context context;
@@ -365,11 +363,6 @@ public final class Copy implements LocalCopy {
         @Override
         public Group group() {
             return Copy.this.group();
-        }
-
-        @Override
-        public long timeOfDayNanos() {
-            return context.timeOfDayNanos().getAsLong();
         }
 
         @Override

@@ -37,11 +37,6 @@ public final class EngineHost implements Leadership {
         /** Sends on a message that the engine has {@linkplain Engine#pass passed}. */
         void pass(long term, int toShard, byte[] message);
 
-        /** See {@link Host#timeOfDayNanos}. */
-        default long timeOfDayNanos() {
-            return 0;
-        }
-
         /** See {@link Host#suspects}. */
         boolean suspects(int shard);
 
@@ -335,11 +330,6 @@ public final class EngineHost implements Leadership {
         @Override
         public long nanos() {
             return nowNanos();
-        }
-
-        @Override
-        public long timeOfDayNanos() {
-            return surroundings.timeOfDayNanos();
         }
 
         @Override

@@ -67,6 +67,11 @@ public abstract class Lane {
         return cursor > position();
     }
 
+    /** Whether it has not been served since it last had nothing free. */
+    public boolean isUnserved() {
+        return since == freeSince;
+    }
+
     /** A time since which that position has been there. Like a change in a {@link History}, it is dated when asked for. */
     public long thereSince(long index, long nowTicket) {
         if (index >= datedLimit) {

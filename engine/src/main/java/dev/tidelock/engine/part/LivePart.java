@@ -29,6 +29,7 @@ public final class LivePart {
     public final Context context;
     public final PartStore store;
     public final Whereabouts whereabouts;
+    public final LogicalClock clock;
 
     /** Each move raises the term, so the other parts take it for a failover. */
     public final Chain self;
@@ -67,6 +68,7 @@ public final class LivePart {
                         .anyMatch(fragment -> !fragment.cuts().isEmpty());
         this.tracers = new Tracers(store.location().origin(), store.steps());
         this.whereabouts = new Whereabouts(store);
+        this.clock = new LogicalClock(this);
         Effect.Locate own = store.location();
         this.self = new Chain(own.origin(), ((long) own.moves() << Integer.SIZE) + context.term());
         store.sharing().count(store.ends());

@@ -82,7 +82,7 @@ public final class ClientLane extends Lane {
 
     public void saveChanges() {
         if (durable != null) {
-            durable.saveChanges();
+            durable.save();
         }
     }
 
@@ -151,8 +151,10 @@ public final class ClientLane extends Lane {
 
     @Override
     public void backdateTo(long earlier) {
-        super.backdateTo(earlier);
-        notePlace();
+        if (earlier < since) {
+            super.backdateTo(earlier);
+            notePlace();
+        }
     }
 
     /** The unsettled operations before the first that has not arrived. */
@@ -188,7 +190,9 @@ public final class ClientLane extends Lane {
     void restorePlace(long seq, long waitedNanos) {
         if (seq == position()) {
             part.context.timers.after(0, () -> {
-                if (cursor == seq) {
+                if (cursor == seq && durable != null) {
+                    durable.noteWait(waitedNanos);
+                } else if (cursor == seq) {
                     backdate(waitedNanos);
                 }
             });

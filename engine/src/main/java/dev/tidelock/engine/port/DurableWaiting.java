@@ -1,6 +1,7 @@
 package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.part.LogicalClock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chore;
@@ -37,22 +38,19 @@ final class DurableWaiting {
     /** Whether a request without a timeout may be waiting. */
     private boolean needsLease;
 
-    /** The place that the log has is yet to be given back to the lane. */
-    private boolean placeIsUnread;
+    /** The place that an earlier leader or deployment gave to the first request. */
+    private Effect.@Nullable Since restoredPlace;
 
     DurableWaiting(ClientLane lane) {
         this.lane = lane;
         this.ledger = lane.ledger;
         this.context = lane.part.context;
-        this.save = new Chore(context.sweeping::add, () -> {
-            saveChanges();
-            savePlace();
-        });
+        this.save = new Chore(context.sweeping::add, this::save);
     }
 
     /** Lets the saved requests wait again. They keep their place, and their timeouts start afresh. */
     void restore() {
-        ledger.savedPlace().ifPresent(this::restorePlace);
+        restoredPlace = ledger.savedPlace().orElse(null);
         for (Effect.Await run : ledger.savedRequests()) {
             PortSession asker = PortSession.restored(context, run.terms().ticket());
             if (run.terms().value() == null) {
@@ -64,6 +62,7 @@ final class DurableWaiting {
                 }
             }
         }
+        alignPlace();
         noteSign();
     }
 
@@ -107,8 +106,7 @@ final class DurableWaiting {
             }
             changed(seq);
         }
-        saveChanges();
-        savePlace();
+        save();
         return true;
     }
 
@@ -118,7 +116,12 @@ final class DurableWaiting {
         List.copyOf(ledger.savedRequests()).forEach(run -> write(run.firstSeq(), run.lastSeq(), null));
     }
 
-    void saveChanges() {
+    void save() {
+        saveChanges();
+        alignPlace();
+    }
+
+    private void saveChanges() {
         long seq = Math.max(firstChanged, ledger.nextSeq());
         while (seq < pastChanged) {
             long first = seq;
@@ -153,21 +156,39 @@ final class DurableWaiting {
         lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
     }
 
-    private void restorePlace(Effect.Since place) {
-        placeIsUnread = true;
-        context.timeOfDay.read(place.timeNanos(), ticket -> {
-            placeIsUnread = false;
-            if (lane.cursor == place.seq()) {
-                lane.backdateTo(ticket);
-            }
-        });
+    /**
+     * A repeat of the first request says how long ago it was first sent. If its place was saved, that stands, and the repeat may tell
+     * the time. Otherwise it stays behind the requests that the port had saved before it came.
+     */
+    void noteWait(long waitedNanos) {
+        Effect.Since restored = restoredPlace();
+        if (restored == null) {
+            long earliest = lane.port.canBeReason() ? lane.part.clock.ticketAfterRestored() : Long.MIN_VALUE;
+            lane.backdateTo(Math.max(earliest, context.ticket() - waitedNanos));
+        } else if (restored.onArrival()) {
+            lane.part.clock.advanceTo(restored.timeNanos() + waitedNanos);
+        }
     }
 
-    private void savePlace() {
-        boolean waits = lane.isFree() && !lane.isHeld() && ledger.savedTerms(lane.position()) != null;
-        if (waits && !placeIsUnread && lane.part.isRunning() && lane.port.store.holds(ledger)) {
+    private Effect.@Nullable Since restoredPlace() {
+        if (restoredPlace != null && (restoredPlace.seq() != lane.position() || lane.arrived() == 0)) {
+            restoredPlace = null;
+        }
+        return restoredPlace;
+    }
+
+    /** Makes the lane's ticket and the stamp in the log agree. A restored request keeps its stamp, and any other its ticket. */
+    private void alignPlace() {
+        Effect.Since restored = restoredPlace();
+        if (!lane.isFree() || lane.isHeld() || !lane.part.isRunning() || !lane.port.store.holds(ledger)) {
+            return;
+        }
+        LogicalClock clock = lane.part.clock;
+        if (restored != null) {
+            lane.backdateTo(clock.ticketOf(restored.timeNanos()));
+        } else if (ledger.savedTerms(lane.position()) != null) {
             Effect.Since place = new Effect.Since(
-                    lane.port.store.index(), lane.id, lane.position(), context.timeOfDay.of(lane.since));
+                    lane.port.store.index(), lane.id, lane.position(), clock.stamp(lane.since), lane.isUnserved());
             if (!place.equals(ledger.savedPlace().orElse(null))) {
                 lane.part.write(place);
             }

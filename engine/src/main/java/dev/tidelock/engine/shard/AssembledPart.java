@@ -79,6 +79,7 @@ final class AssembledPart {
                 .forEach(prepare -> region(prepare.round().region()).commit.recover(prepare));
         store.pledges().forEach(pledge -> region(pledge.round().region()).commit.recover(pledge));
         store.commits().forEach(commit -> region(commit.round().region()).commit.recover(commit));
+        live.clock.onJump(() -> forEachClient(ClientLane::saveChanges));
         if (live.isRunning()) {
             forEachClient(ClientLane::start);
         }
@@ -122,6 +123,9 @@ final class AssembledPart {
             giveUpMemory();
         }
         forEachClient(ClientLane::saveChanges);
+        if (stage == Stage.FROZEN || stage == Stage.LEFT) {
+            live.clock.save();
+        }
         live.write(new Effect.Enter(stage));
         if (stage == Stage.RUNNING) {
             forEachClient(ClientLane::start);
@@ -186,6 +190,7 @@ final class AssembledPart {
     }
 
     void greet(int neighbour) {
+        live.clock.greet(neighbour);
         regions.values().forEach(region -> region.negotiation.greet(neighbour));
         buffers.greet(neighbour);
     }
@@ -218,6 +223,7 @@ final class AssembledPart {
             locate(new Effect.Locate(neighbour, moves, peer, peer));
         }
         switch (message.getBodyCase()) {
+            case TIME -> live.clock.receive(neighbour, message.getTime());
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
             default -> region(message.getRegion()).negotiation.receive(neighbour, message);

@@ -87,8 +87,15 @@ public sealed interface Effect {
      */
     record Terms(long timeoutNanos, long ticket, @Nullable Value value) {}
 
-    /** The client's saved request {@code seq}, while it is the first, has had its place in the queue since that time of day. */
-    record Since(int end, int lane, long seq, long timeNanos) implements Effect {}
+    /**
+     * The client's saved request {@code seq}, while it is the first, has had its place in the queue since that logical time.
+     *
+     * @param onArrival whether it is known to have got the place when it arrived, and not when its predecessor was served
+     */
+    record Since(int end, int lane, long seq, long timeNanos, boolean onArrival) implements Effect {}
+
+    /** The connector's logical time when the part closed its ports. */
+    record Time(long nanos) implements Effect {}
 
     /** Those saved requests no longer wait. One that is settled needs no withdrawal. */
     record Withdraw(int end, int lane, long firstSeq, long lastSeq) implements Effect {}

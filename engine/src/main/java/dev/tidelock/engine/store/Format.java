@@ -49,6 +49,10 @@ public final class Format {
     static final int RETURNS = 31;
     static final int SHARED_GENERATION = 32;
 
+    // From version 5 on.
+    static final int SINCE_ARRIVAL = 33;
+    static final int TIME = 34;
+
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;
     static final int NEW_OPAQUE = 2;

@@ -34,6 +34,7 @@ public final class PartStore {
     private final Sharing sharing = new Sharing();
     private Stage stage = Stage.RUNNING;
     private long steps;
+    private long timeNanos;
     private boolean awaitsReturns;
 
     private record Coordinator(int region, int shard) {
@@ -61,6 +62,11 @@ public final class PartStore {
 
     public Stage stage() {
         return stage;
+    }
+
+    /** See {@link Effect.Time}. It is 0 if none was saved. */
+    public long timeNanos() {
+        return timeNanos;
     }
 
     public long steps() {
@@ -164,6 +170,7 @@ public final class PartStore {
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Orphan orphan -> orphans.add(orphan);
             case Effect.Locate locate -> locations.put(locate.origin(), locate);
+            case Effect.Time time -> timeNanos = time.nanos();
             case Effect.Enter enter -> stage = enter.stage();
             default -> throw new IllegalArgumentException("not an effect on a part: " + effect);
         }
@@ -203,6 +210,9 @@ public final class PartStore {
         }
         if (awaitsReturns) {
             out.accept(new Effect.Returns(true));
+        }
+        if (timeNanos != 0) {
+            out.accept(new Effect.Time(timeNanos));
         }
         orphans.forEach(out);
         prepared().forEach(out);

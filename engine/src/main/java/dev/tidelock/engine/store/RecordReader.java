@@ -83,7 +83,9 @@ public final class RecordReader {
             case Format.DONE -> new Effect.Done(end(), small(), number());
             case Format.AWAIT ->
                 new Effect.Await(end(), small(), number(), number(), new Effect.Terms(number(), number(), value()));
-            case Format.SINCE -> new Effect.Since(end(), small(), number(), number());
+            case Format.SINCE, Format.SINCE_ARRIVAL ->
+                new Effect.Since(end(), small(), number(), number(), tag == Format.SINCE_ARRIVAL);
+            case Format.TIME -> new Effect.Time(number());
             case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
             case Format.DELIVERED -> new Effect.Delivered(end(), number());

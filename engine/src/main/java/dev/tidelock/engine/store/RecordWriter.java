@@ -77,6 +77,7 @@ public final class RecordWriter {
                 number(steps.count());
             }
             case Effect.Returns returns -> numbers(Format.RETURNS, returns.awaited() ? 1 : 0);
+            case Effect.Time time -> numbers(Format.TIME, time.nanos());
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
             case Effect.Await await -> {
                 numbers(Format.AWAIT, await.end(), await.lane(), await.firstSeq(), await.lastSeq());
@@ -84,7 +85,7 @@ public final class RecordWriter {
                 value(await.terms().value());
             }
             case Effect.Since since -> {
-                numbers(Format.SINCE, since.end(), since.lane());
+                numbers(since.onArrival() ? Format.SINCE_ARRIVAL : Format.SINCE, since.end(), since.lane());
                 numbers(since.seq(), since.timeNanos());
             }
             case Effect.Withdraw withdraw ->

@@ -26,7 +26,6 @@ public final class Context {
     public final Links links;
     public final Timers timers = new Timers();
 
-    public final TimeOfDay timeOfDay = new TimeOfDay(this);
     public final Firing firing;
 
     /** For the answers to cancelled takes, which cost far more than the takes did. */

@@ -43,7 +43,7 @@ class LedgerTest {
         Ledger ledger = new Ledger(3, 5, "client", 0, new Sharing());
         Effect.Await request = new Effect.Await(3, 5, 1, 1, new Effect.Terms(1000, 0, null));
         ledger.save(request);
-        ledger.place(new Effect.Since(3, 5, 1, 7));
+        ledger.place(new Effect.Since(3, 5, 1, 7, true));
 
         ledger.withdraw(new Effect.Withdraw(3, 5, 1, 1));
         ledger.save(request);

@@ -54,10 +54,14 @@ final class Samples {
 
     /** A history with every effect that the version has. */
     static List<Effect> effects(int version) {
-        return Stream.of(firstEffects(), pledgeEffects(), waitingEffects(), generationEffects())
+        return Stream.of(firstEffects(), pledgeEffects(), waitingEffects(), generationEffects(), pauseEffects())
                 .limit(version)
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private static List<Effect> pauseEffects() {
+        return List.of(new Effect.Since(IN, 0, 43, -7_000_000_000L, true), new Effect.Time(9_000_000_000L));
     }
 
     private static List<Effect> generationEffects() {
@@ -73,7 +77,7 @@ final class Samples {
                 new Effect.Generation(OUT, 9, 12, 1),
                 new Effect.Generation(OUT, 0, 13, 3),
                 new Effect.Tombstone(OUT, Long.MIN_VALUE, -12),
-                new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L),
+                new Effect.Since(OUT, 0, 2, 1_800_000_000_000_000_000L, false),
                 new Effect.Steps(5_000_000_000L),
                 new Effect.Returns(true));
     }

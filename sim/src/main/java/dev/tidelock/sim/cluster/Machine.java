@@ -16,7 +16,6 @@ final class Machine implements Host {
     private final Consumer<Job> jobs;
     private final Map<Integer, Long> heardNanos = new HashMap<>();
     private long processorNanos;
-    long clockErrorNanos;
 
     Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
         this.turnNanos = turnNanos;
@@ -33,11 +32,6 @@ final class Machine implements Host {
     public long nanos() {
         processorNanos += nanosPerReading.getAsLong();
         return processorNanos;
-    }
-
-    @Override
-    public long timeOfDayNanos() {
-        return simulatedNanos.getAsLong() + clockErrorNanos;
     }
 
     @Override

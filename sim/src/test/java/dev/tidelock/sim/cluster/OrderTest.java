@@ -101,8 +101,8 @@ class OrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "0, 3600", "0, -3600", "1, 0"})
-    void savedPutsKeepTheirOrderThroughFailovers(int otherShard, long clockErrorSeconds) throws IOException {
+    @ValueSource(ints = {0, 1})
+    void savedPutsKeepTheirOrderThroughFailovers(int otherShard) throws IOException {
         Lockstep cluster = new Lockstep(
                 "(a, b, low, out) { sync(a, high) sync(b, high) prioritymerger(high, low, out) }",
                 "a=0 high=0 low=0 out=0 b=" + otherShard);
@@ -112,7 +112,6 @@ class OrderTest {
         putInTurn(cluster, ports.toArray(String[]::new));
 
         cluster.elect(0);
-        cluster.host(0).machine.clockErrorNanos = clockErrorSeconds * 1000 * Clock.MILLISECOND;
         cluster.run(1000);
         cluster.open("b", "late").put(item(6));
         cluster.run(100);

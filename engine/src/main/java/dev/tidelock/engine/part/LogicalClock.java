@@ -1,0 +1,122 @@
+package dev.tidelock.engine.part;
+
+import dev.tidelock.engine.link.Urgency;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A connector's logical time, as one part knows it. Ports stamp their saved requests with it, so that a later leader can turn the
+ * stamps back into {@linkplain Context#ticket tickets}. Only the order of service rests on it.
+ *
+ * <p>It starts after the latest time in the part's log, runs on the monotonic clock, and jumps to any later time of which it hears.
+ * So a request is stamped later than all that were saved before it, here or at any part that is in touch with this one.
+ */
+public final class LogicalClock {
+    /** Two parts would otherwise push each other ahead for ever, since each reading is later than the last. */
+    private static final long LEAST_JUMP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** Monotonic clocks drift apart by about the least jump in this time. */
+    private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final LivePart part;
+    private final Context context;
+    private final OptionalLong latestStamp;
+    private final Chore report;
+    private Runnable onJump = () -> {};
+    private long offsetNanos;
+    private long reportDueNanos = Long.MIN_VALUE;
+
+    /** A connector that has stamped nothing sends no times. */
+    private boolean inUse;
+
+    LogicalClock(LivePart part) {
+        this.part = part;
+        this.context = part.context;
+        this.report = new Chore(
+                context.reporting::add,
+                () -> part.whereabouts.neighbours().forEach(neighbour -> tell(neighbour, false)));
+        this.latestStamp = part.store.ends().stream()
+                .flatMap(end -> end.ledgers().stream())
+                .flatMap(ledger -> ledger.savedPlace().stream())
+                .mapToLong(Effect.Since::timeNanos)
+                .max();
+        this.inUse = latestStamp.isPresent();
+        this.offsetNanos = Math.max(part.store.timeNanos(), latestStamp.orElse(0)) + 1 - context.ticket();
+    }
+
+    /** After a jump, the listener must bring stamps and tickets back into line. */
+    public void onJump(Runnable listener) {
+        onJump = listener;
+    }
+
+    /** The time to save for a ticket. */
+    public long stamp(long ticket) {
+        noteUse(false);
+        return ticket + offsetNanos;
+    }
+
+    public long ticketOf(long timeNanos) {
+        return timeNanos - offsetNanos;
+    }
+
+    /** The first ticket that is behind all requests which the part's log had when this leader took it up. */
+    public long ticketAfterRestored() {
+        return latestStamp.isPresent() ? ticketOf(latestStamp.getAsLong()) + 1 : Long.MIN_VALUE;
+    }
+
+    /** The time is known to be at least this. */
+    public void advanceTo(long timeNanos) {
+        long lagNanos = timeNanos - nowNanos();
+        boolean jumps = lagNanos > LEAST_JUMP_NANOS;
+        if (jumps) {
+            offsetNanos += lagNanos;
+            onJump.run();
+        }
+        noteUse(jumps);
+    }
+
+    /** Logs the time, so that the saved requests keep their ages on another shard or in another deployment. */
+    public void save() {
+        if (inUse) {
+            part.write(new Effect.Time(nowNanos()));
+        }
+    }
+
+    /** To be called before anything else is said to the neighbour, so that the ages in its first offer are right. */
+    public void greet(int neighbour) {
+        if (inUse) {
+            tell(neighbour, true);
+        }
+    }
+
+    public void receive(int neighbour, Messages.Time time) {
+        advanceTo(time.getNanos());
+        if (time.getGreeting()) {
+            tell(neighbour, false);
+        }
+    }
+
+    private long nowNanos() {
+        return context.ticket() + offsetNanos;
+    }
+
+    private void noteUse(boolean jumped) {
+        inUse = true;
+        if (jumped || context.nowNanos >= reportDueNanos) {
+            reportDueNanos = context.nowNanos + REPORT_NANOS;
+            report.schedule();
+        }
+    }
+
+    private void tell(int neighbour, boolean greeting) {
+        var time = Messages.Time.newBuilder().setNanos(nowNanos()).setGreeting(greeting);
+        context.links.send(
+                part.whereabouts.shardOf(neighbour),
+                part.whereabouts.address(Messages.Message.newBuilder().setTime(time), neighbour),
+                Urgency.NOW);
+    }
+}
