@@ -1,5 +1,6 @@
 package dev.tidelock.automaton;
 
+import com.google.common.primitives.Ints;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
@@ -100,33 +101,34 @@ final class AllStates {
                 continue;
             }
             if (circuit.kind[atom] == Kind.RULES) {
-                for (int cell : circuit.rules(atom).rows[candidate.mode[atom]].cells) {
-                    followFailure(contents, region, candidate, cell);
+                RuleTable rules = circuit.rules(atom);
+                for (int cell : rules.rows[candidate.mode[atom]].cells) {
+                    followFailure(contents, region, candidate, cell, rules.holdsItems(Ints.indexOf(rules.cells, cell)));
                 }
             } else if (atom < circuit.ends && region.storeOf[atom] == Circuit.NONE) {
                 unused.remove(circuit.end(atom).name());
             } else if (circuit.kind[atom] == Kind.SOURCE) {
-                followFailure(contents, region, candidate, atom);
+                followFailure(contents, region, candidate, atom, true);
             }
         }
         return false;
     }
 
     /** An expression may fail on an unknown item, which then leaves its store for the dead letters. */
-    private void followFailure(Contents contents, Region region, Colouring candidate, int end) {
+    private void followFailure(Contents contents, Region region, Colouring candidate, int end, boolean holdsItems) {
         if (candidate.inspected[end]
                 && followed(region.storeOf[end])
-                && testsUnknown(contents, region, candidate, end)) {
+                && testsUnknown(contents, region, candidate, end, holdsItems)) {
             reach(contents.without(region.storeOf[end]));
         }
     }
 
-    private static boolean testsUnknown(Contents contents, Region region, Colouring candidate, int end) {
+    private static boolean testsUnknown(Contents contents, Region region, Colouring candidate, int end, boolean holdsItems) {
         if (View.unknown(contents.first(region.storeOf[end]))) {
             return true;
         }
-        // A known item can be blamed for a rule's expression that also reads an unknown one. A cell's cannot.
-        return region.circuit.kind[end] == Kind.SOURCE
+        // A known item can be blamed for a rule's expression that also reads an unknown one. An atom's own state cannot.
+        return holdsItems
                 && region.circuit.has(Kind.RULES)
                 && IntStream.range(0, candidate.nodes.size())
                         .anyMatch(index -> View.unknown(candidate.value(candidate.nodes.get(index))));

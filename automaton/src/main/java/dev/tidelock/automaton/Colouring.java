@@ -41,8 +41,12 @@ final class Colouring {
         private int results;
     }
 
-    /** An expression failed on a value that came from the end {@code origin}. */
-    record Failure(int origin, String cause) {}
+    /**
+     * An expression failed, and the item of the end {@code origin} is blamed.
+     *
+     * @param suspect if that is a put, and an acknowledged item may as well be at fault: its end. Otherwise none.
+     */
+    record Failure(int origin, int suspect, String cause) {}
 
     private static final Mark EMPTY = new Mark();
 

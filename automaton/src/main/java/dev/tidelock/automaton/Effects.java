@@ -14,6 +14,7 @@ final class Effects {
     private final Circuit circuit;
     private final Ends ends;
     private final int[] deadLetterEnds;
+    private final Strikes strikes = new Strikes();
 
     Effects(Circuit circuit, Ends ends) {
         this.ends = ends;
@@ -109,7 +110,7 @@ final class Effects {
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
-                var failure = new Colouring.Failure(step.end(use), whyTooLarge(flow, step));
+                var failure = new Colouring.Failure(step.end(use), Circuit.NONE, whyTooLarge(flow, step));
                 flow.colouring.failure = failure;
                 return setAside(flow, failure, step);
             }
@@ -120,23 +121,36 @@ final class Effects {
     /** Describes the step that sets aside an item on which an expression failed, or returns false if it must wait. */
     boolean setAside(Flow flow, Colouring.Failure failure, Step step) {
         int origin = failure.origin();
-        boolean cell = circuit.kind[origin] == Kind.CELL;
-        int choice = cell ? 0 : flow.colouring.mode[origin];
-        Value item = cell ? flow.view.cell(origin) : flow.view.item(origin, choice);
-        step.clear();
-        step.use(origin, choice, cell ? null : item);
-        addPartners(flow.colouring, origin, step);
-        if (circuit.end(origin).kind() == End.Kind.PUT) {
-            step.refuse(failure.cause());
+        if (circuit.end(origin).kind() != End.Kind.PUT) {
+            return moveToDeadLetters(flow, origin, step);
+        }
+        int suspect = failure.suspect();
+        if (suspect != Circuit.NONE
+                && strikes.isOut(suspect, flow.item(suspect), flow.item(origin))
+                && moveToDeadLetters(flow, suspect, step)) {
             return true;
         }
+        remove(flow, origin, step);
+        step.refuse(failure.cause());
+        return true;
+    }
+
+    private boolean moveToDeadLetters(Flow flow, int origin, Step step) {
+        remove(flow, origin, step);
         for (int end : deadLetterEnds) {
             if (flow.usable(end)) {
-                step.use(end, 0, item);
+                step.use(end, 0, flow.item(origin));
                 return true;
             }
         }
         return false;
+    }
+
+    private void remove(Flow flow, int origin, Step step) {
+        boolean cell = circuit.kind[origin] == Kind.CELL;
+        step.clear();
+        step.use(origin, cell ? 0 : flow.colouring.mode[origin], cell ? null : flow.item(origin));
+        addPartners(flow.colouring, origin, step);
     }
 
     /** A lossy sink is none, since it accepts whatever its state. */

@@ -33,9 +33,15 @@ final class Expression {
         T apply(Object result) throws IOException;
     }
 
+    /** What is done with the parsed arguments, on the stack that suits their depth. */
+    interface Work<T> {
+        T apply(Map<String, Object> bindings) throws ExpressionException;
+    }
+
     private final String text;
     private final List<String> variables;
     private final CelRuntime.Program program;
+    private final CelAbstractSyntaxTree tree;
     private final CelExpr syntax;
     private final Meter.Tariff tariff;
     private final Comparisons.@Nullable Test shortCut;
@@ -49,6 +55,7 @@ final class Expression {
         this.text = text;
         this.variables = variables;
         this.program = program;
+        this.tree = tree;
         syntax = tree.getExpr();
         tariff = Meter.tariff(syntax);
         mayExceedJson = !SCALARS.contains(tree.getResultType().kind())
@@ -91,6 +98,21 @@ final class Expression {
         return syntax;
     }
 
+    List<String> variables() {
+        return variables;
+    }
+
+    /** One of its subexpressions, which fails in the name of the whole. */
+    Expression part(CelExpr part) throws ExpressionException {
+        var subtree =
+                CelAbstractSyntaxTree.newCheckedAst(part, tree.getSource(), tree.getReferenceMap(), tree.getTypeMap());
+        try {
+            return new Expression(text, variables, subtree, Expressions.program(subtree));
+        } catch (CelEvaluationException e) {
+            throw failure(e);
+        }
+    }
+
     boolean holds(Effort effort, Value item) throws ExpressionException {
         effort.enter();
         try {
@@ -121,26 +143,35 @@ final class Expression {
         return evaluate(effort, arguments, result -> result);
     }
 
+    /** Evaluates on the caller's stack. */
+    Object evaluate(Effort effort, Map<String, Object> bindings) throws ExpressionException {
+        return run(effort, bindings, result -> result);
+    }
+
     private <T> T evaluate(Effort effort, Value[] arguments, Finish<T> finish) throws ExpressionException {
+        return bind(effort, arguments, bindings -> run(effort, bindings, finish));
+    }
+
+    <T> T bind(Effort effort, Value[] arguments, Work<T> work) throws ExpressionException {
         Map<String, Object> bindings = Maps.newHashMapWithExpectedSize(arguments.length);
         boolean shallow = !deep;
         int values = 0;
         for (int i = 0; i < arguments.length; i++) {
             effort.read(arguments[i].size());
-            Items.Tree tree = tree(arguments[i]);
-            values += tree.values();
+            Items.Tree item = parse(arguments[i]);
+            values += item.values();
             if (values > MAX_VALUES_READ) {
                 throw new ExpressionException(text, TOO_MUCH_TO_READ);
             }
-            shallow &= tree.depth() <= SHALLOW_LEVELS;
-            bindings.put(variables.get(i), tree.root());
+            shallow &= item.depth() <= SHALLOW_LEVELS;
+            bindings.put(variables.get(i), item.root());
         }
         return shallow
-                ? run(effort, bindings, finish)
-                : LargeStack.call(ExpressionException.class, () -> run(effort, bindings, finish));
+                ? work.apply(bindings)
+                : LargeStack.call(ExpressionException.class, () -> work.apply(bindings));
     }
 
-    private Items.Tree tree(Value item) throws ExpressionException {
+    private Items.Tree parse(Value item) throws ExpressionException {
         try {
             return Items.tree(item);
         } catch (IOException e) {

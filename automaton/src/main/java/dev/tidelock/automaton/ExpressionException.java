@@ -15,6 +15,10 @@ final class ExpressionException extends Exception {
         return String.valueOf(getMessage());
     }
 
+    boolean isTooCostly() {
+        return description().endsWith(Meter.EXCEEDED);
+    }
+
     private static String shorten(String text) {
         return Ascii.truncate(text, MAX_CHARACTERS, "...");
     }

@@ -17,6 +17,7 @@ import dev.cel.compiler.CelCompilerBuilder;
 import dev.cel.parser.CelMacro;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
+import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,7 @@ public final class Expressions {
 
     private static final int MAX_CHARACTERS = 4096;
     private static final int MAX_NESTING = 64;
-    private static final int MAX_ITERATIONS = 10_000;
+    static final int MAX_ITERATIONS = 10_000;
 
     private static final int MAX_CACHED_BYTES = 40 << 20;
 
@@ -128,7 +129,11 @@ public final class Expressions {
                 .getRoot()
                 .allNodes()
                 .forEach(node -> screen(node.expr().callOrDefault()));
-        return new Expression(source.expression(), source.variables(), tree, CEL.createProgram(tree));
+        return new Expression(source.expression(), source.variables(), tree, program(tree));
+    }
+
+    static CelRuntime.Program program(CelAbstractSyntaxTree tree) throws CelEvaluationException {
+        return CEL.createProgram(tree);
     }
 
     /**

@@ -5,7 +5,9 @@ import static dev.tidelock.automaton.Colouring.LOSE;
 import static dev.tidelock.automaton.Colouring.PASS;
 import static dev.tidelock.automaton.Colouring.PENDING;
 
+import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ final class Flow {
     final Circuit circuit;
     final View view;
     final Colouring colouring;
+    final Blame blame;
     final RuleFiring rules;
     final Effort effort;
 
@@ -54,7 +57,8 @@ final class Flow {
         this.view = view;
         colouring = new Colouring(circuit);
         required = IntStream.range(0, circuit.terminals).toArray();
-        rules = new RuleFiring(this, ages);
+        blame = new Blame(this, ages);
+        rules = new RuleFiring(this);
     }
 
     boolean conflicted() {
@@ -198,12 +202,18 @@ final class Flow {
     }
 
     /** Records a failed expression. With no item to set aside, the flow is simply impossible. */
-    void expressionFailed(ExpressionException failure, int origin, int cause, int node) {
-        if (origin == Circuit.NONE) {
+    void expressionFailed(Blame.Evaluation failed, int cause, int node) {
+        if (failed.origin() == Circuit.NONE) {
             fail(cause, node);
         } else if (colouring.failure == null) {
-            colouring.failure = new Colouring.Failure(origin, failure.description());
+            colouring.failure = blame.assign(failed);
         }
+    }
+
+    /** What a source or a full cell gives in this colouring. */
+    Value item(int end) {
+        return Objects.requireNonNull(
+                circuit.kind[end] == Kind.CELL ? view.cell(end) : view.item(end, colouring.mode[end]));
     }
 
     private void copy(int node, int wire, int cause) {
@@ -281,16 +291,16 @@ final class Flow {
             passOrPostpone(atom, cause);
             return;
         }
+        Expression expression = circuit.expression(atom);
         Value result;
         try {
-            Expression expression = circuit.expression(atom);
             if (circuit.kind[atom] == Kind.TRANSFORMER) {
                 result = apply(expression, item);
             } else {
                 result = expression.holds(effort, item) ? item : null;
             }
         } catch (ExpressionException e) {
-            expressionFailed(e, origin, cause, node);
+            expressionFailed(new Blame.Evaluation(atom, List.of(new Term.Input(0)), expression, List.of(item), origin, e), cause, node);
             passOrPostpone(atom, cause);
             return;
         }

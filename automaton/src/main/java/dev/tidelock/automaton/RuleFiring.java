@@ -20,16 +20,14 @@ final class RuleFiring {
     private final Flow flow;
     private final Circuit circuit;
     private final Colouring colouring;
-    private final Ages ages;
 
     // The atom in hand, what its results rest on, and the origin of the term last evaluated.
     private int atom;
     private int cause;
     private int origin;
 
-    RuleFiring(Flow flow, Ages ages) {
+    RuleFiring(Flow flow) {
         this.flow = flow;
-        this.ages = ages;
         circuit = flow.circuit;
         colouring = flow.colouring;
     }
@@ -256,7 +254,7 @@ final class RuleFiring {
             }
             unknownCell |= View.unknown(argument) && origin != Circuit.NONE && circuit.kind[origin] == Kind.CELL;
             colouring.inspect(origin);
-            suspect = likelierAtFault(suspect, origin);
+            suspect = flow.blame.first(suspect, origin);
         }
         origin = suspect;
         if (unknown != null) {
@@ -264,33 +262,14 @@ final class RuleFiring {
             colouring.guessed |= unknownCell && circuit.end(suspect).kind() == End.Kind.PUT;
             return unknown;
         }
+        Expression expression = circuit.rules(atom).expression(term);
         try {
-            return flow.apply(circuit.rules(atom).expression(term), arguments);
+            Value result = flow.apply(expression, arguments);
+            flow.blame.succeeded(term.arguments(), arguments);
+            return result;
         } catch (ExpressionException e) {
-            flow.expressionFailed(e, suspect, cause, someNode());
+            flow.expressionFailed(new Blame.Evaluation(atom, term.arguments(), expression, List.of(arguments), suspect, e), cause, someNode());
             return View.UNKNOWN;
         }
-    }
-
-    /**
-     * Of several arguments nobody can say which made an expression fail. An item goes before a cell, a cell that the step
-     * would use up before one that it would keep, and the older before the younger, so that a bad item cannot stay while
-     * the good ones that meet it are set aside.
-     */
-    private int likelierAtFault(int left, int right) {
-        if (left == Circuit.NONE || right == Circuit.NONE) {
-            return Math.max(left, right);
-        }
-        if (permanence(left) != permanence(right)) {
-            return permanence(left) < permanence(right) ? left : right;
-        }
-        return ages.before(left, right) ? left : right;
-    }
-
-    private int permanence(int end) {
-        if (circuit.kind[end] != Kind.CELL) {
-            return 0;
-        }
-        return colouring.consumed[end] ? 1 : 2;
     }
 }

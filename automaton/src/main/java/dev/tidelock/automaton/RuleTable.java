@@ -66,6 +66,10 @@ final class RuleTable {
     /** The outputs that some rule makes from no input. */
     final BitSet originated = new BitSet();
 
+    /** The cells that some rule fills from an input, and those that some rule computes from their own content. */
+    private final BitSet filled = new BitSet();
+
+    private final BitSet accumulated = new BitSet();
     private final IdentityHashMap<Term.Cel, Expression> expressions = new IdentityHashMap<>();
 
     RuleTable(List<Rule> rules, int inputs, int outputs, int[] cells) {
@@ -78,6 +82,11 @@ final class RuleTable {
 
     Expression expression(Term.Cel term) {
         return Objects.requireNonNull(expressions.get(term));
+    }
+
+    /** Whether a cell only holds items that inputs bring. Any other is the atom's own state, which no put can replace. */
+    boolean holdsItems(int cell) {
+        return filled.get(cell) && !accumulated.get(cell);
     }
 
     private Row row(Rule rule, int inputs) {
@@ -104,7 +113,13 @@ final class RuleTable {
         BitSet replaced = new BitSet();
         for (Rule.Assignment update : rule.updates()) {
             BitSet read = new BitSet();
-            scan(update.term(), new BitSet(), read);
+            BitSet inputsRead = new BitSet();
+            scan(update.term(), inputsRead, read);
+            if (read.get(update.target())) {
+                accumulated.set(update.target());
+            } else if (!inputsRead.isEmpty()) {
+                filled.set(update.target());
+            }
             replaced.set(update.target(), !read.get(update.target()));
             usedCells.set(update.target());
             usedCells.or(read);

@@ -164,7 +164,9 @@ class HistoryCheckerTest {
             share  |                       | a 4 0 9 s; b 0 0 9 t; a 6 20 29 u
             share  | NOT_ALLOWED           | a 4 0 9 s; b 2 0 9 t; a 6 20 29 u
             mixed  |                       | a 2 0 9 s; b 4 10 19 t; x 2 10 19 t; a 1 20 29 u
-            mixed  | NOT_ALLOWED           | a 0 0 9 s; b 4 10 19 -; a 1 20 29 u
+            mixed  |                       | a 0 0 9 s; b 4 10 19 -; a 1 20 29 u
+            mixed  | NOT_ALLOWED           | a 2 0 9 s; b 4 10 19 -; a 1 20 29 u
+            mixed  | NOT_ALLOWED           | a 0 0 9 s; a 1 20 29 u
             own    |                       | a "text" 0 9 s; a 1 20 29 t; x 2 30 39 u
             own    | NOT_ALLOWED           | a 2 0 9 s; a 1 20 29 t; x 2 30 39 u
             own    | NOT_ALLOWED           | a 0 0 9 s; a 1 20 29 t; x 2 30 39 u

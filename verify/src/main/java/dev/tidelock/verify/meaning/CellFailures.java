@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -19,15 +20,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which cells a server may empty because an expression fails on what they hold now, whether or not the rest of
- * that step is ready. An expression that also reads a put's or a buffer's item sets that item aside instead, so only
- * values made from cells, constants and spouts are followed.
+ * that step is ready. An expression that also reads a put's or a buffer's item
+ * blames only a cell that holds items, and never an automaton's own state.
  */
 public final class CellFailures {
     /** The cell numbered {@code index} of the automaton {@code channel}. */
     public record Cell(int channel, int index) {}
 
-    /** A value, and the cells from which it was made. */
-    private record Made(Value value, Set<Cell> from) {}
+    /** A value, or null if it is not known; the cells from which it was made; and whether an item went into it too. */
+    private record Made(@Nullable Value value, Set<Cell> from, boolean hasItem) {}
+
+    /** What the ports and buffers may give now. */
+    public interface Offers {
+        /** Null if it may be anything. */
+        @Nullable
+        List<Value> at(Wiring.Wire source);
+    }
 
     /** Beyond either limit the ways are not followed, and then any cell may fail. */
     private static final int WORK_LIMIT = 100_000;
@@ -36,19 +44,21 @@ public final class CellFailures {
 
     private final Wiring wiring;
     private final Function<Cell, @Nullable Value> contents;
+    private final Offers offers;
     private final Set<Cell> failing = new HashSet<>();
     private final Set<Integer> path = new HashSet<>();
     private long work;
     private boolean cutShort;
 
-    private CellFailures(Wiring wiring, Function<Cell, @Nullable Value> contents) {
+    private CellFailures(Wiring wiring, Function<Cell, @Nullable Value> contents, Offers offers) {
+        this.offers = offers;
         this.wiring = wiring;
         this.contents = contents;
     }
 
     /** Evaluates the expressions of {@code channels} on all that the cells can send them. */
-    public static Predicate<Cell> at(Wiring wiring, BitSet channels, Function<Cell, @Nullable Value> contents) {
-        CellFailures failures = new CellFailures(wiring, contents);
+    public static Predicate<Cell> at(Wiring wiring, BitSet channels, Function<Cell, @Nullable Value> contents, Offers offers) {
+        CellFailures failures = new CellFailures(wiring, contents, offers);
         channels.stream().forEach(failures::evaluate);
         return cell -> failures.cutShort || failures.failing.contains(cell);
     }
@@ -89,7 +99,7 @@ public final class CellFailures {
             }
             path.remove(node);
         }
-        return values;
+        return values.stream().distinct().toList();
     }
 
     private boolean affordable(long cost) {
@@ -101,10 +111,11 @@ public final class CellFailures {
     private List<Made> written(Wiring.Wire wire) {
         int channel = wire.channel();
         if (channel == Wiring.NONE || wiring.isBuffer(channel)) {
-            return List.of();
+            List<Value> items = offers.at(wire);
+            return items == null ? List.of(new Made(null, Set.of(), true)) : items.stream().map(item -> new Made(item, Set.of(), true)).toList();
         }
         return switch (wiring.primitive(channel)) {
-            case Primitive.SyncSpout _ -> List.of(new Made(Value.NULL, Set.of()));
+            case Primitive.SyncSpout _ -> List.of(new Made(Value.NULL, Set.of(), false));
             case Primitive.Rules automaton -> {
                 List<Made> values = new ArrayList<>();
                 enabled(channel, automaton).stream()
@@ -122,14 +133,18 @@ public final class CellFailures {
         List<Made> values = new ArrayList<>();
         for (int input : wiring.inputs(channel)) {
             for (Made made : arriving(input)) {
+                if (made.value() == null) {
+                    values.add(Failures.canFail(wiring.primitive(channel)) ? unknownResult(made.from()) : made);
+                    continue;
+                }
                 if (Failures.mayCostTooMuch(wiring.primitive(channel), made.value())) {
-                    failing.addAll(made.from());
+                    blame(made.from(), made.hasItem());
                 }
                 try {
                     Failures.onward(wiring.primitive(channel), made.value())
-                            .forEach(value -> values.add(new Made(value, made.from())));
+                            .forEach(value -> values.add(new Made(value, made.from(), made.hasItem())));
                 } catch (ExpressionFailure _) {
-                    failing.addAll(made.from());
+                    blame(made.from(), made.hasItem());
                 }
             }
         }
@@ -139,12 +154,12 @@ public final class CellFailures {
     private List<Made> values(int channel, Term term) {
         return switch (term) {
             case Term.Empty _ -> List.of();
-            case Term.Constant constant -> List.of(new Made(constant.value(), Set.of()));
+            case Term.Constant constant -> List.of(new Made(constant.value(), Set.of(), false));
             case Term.Input input -> arriving(wiring.inputs(channel)[input.index()]);
             case Term.Memory memory -> {
                 Cell cell = new Cell(channel, memory.cell());
                 Value content = contents.apply(cell);
-                yield content == null ? List.of() : List.of(new Made(content, Set.of(cell)));
+                yield content == null ? List.of() : List.of(new Made(content, Set.of(cell), false));
             }
             case Term.Cel cel -> results(channel, cel);
         };
@@ -164,17 +179,42 @@ public final class CellFailures {
         for (List<Made> arguments : Sets.cartesianProduct(choices)) {
             Set<Cell> from =
                     arguments.stream().flatMap(made -> made.from().stream()).collect(Collectors.toSet());
+            boolean hasItem = arguments.stream().anyMatch(Made::hasItem);
+            if (arguments.stream().anyMatch(made -> made.value() == null)) {
+                results.add(unknownResult(from));
+                continue;
+            }
             try {
                 Expression expression = Expression.over(cel.expression(), cel.variables());
-                List<Value> values = Lists.transform(arguments, Made::value);
-                results.add(new Made(expression.apply(values), from));
+                List<Value> values = Lists.transform(arguments, made -> Objects.requireNonNull(made.value()));
+                results.add(new Made(expression.apply(values), from, hasItem));
                 if (expression.mayCostTooMuch(values)) {
-                    failing.addAll(from);
+                    blame(from, hasItem);
                 }
             } catch (ExpressionFailure _) {
-                failing.addAll(from);
+                blame(from, hasItem);
             }
         }
         return results;
+    }
+
+    private Made unknownResult(Set<Cell> from) {
+        blame(from, true);
+        return new Made(null, from, true);
+    }
+
+    private void blame(Set<Cell> cells, boolean besideAnItem) {
+        cells.stream().filter(cell -> !besideAnItem || holdsItems(cell)).forEach(failing::add);
+    }
+
+    /** Whether some rule fills the cell from an input, and none computes it from its own content. */
+    private boolean holdsItems(Cell cell) {
+        List<Term> read = ((Primitive.Rules) wiring.primitive(cell.channel()))
+                .rules().stream()
+                        .flatMap(rule -> rule.updates().stream())
+                        .filter(update -> update.target() == cell.index())
+                        .flatMap(update -> RuleScope.parts(update.term()))
+                        .toList();
+        return read.stream().anyMatch(Term.Input.class::isInstance) && !read.contains(new Term.Memory(cell.index()));
     }
 }

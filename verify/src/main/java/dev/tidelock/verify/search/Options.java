@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Options {
     private static final int MOVES_LIMIT = 4096;
 
+    /** A port with so many puts is taken to offer anything to an expression that also reads a cell. */
+    private static final int PUTS_LIMIT = 32;
+
     private final Layout layout;
     private final Wiring wiring;
     private final Store store;
@@ -237,9 +240,23 @@ final class Options {
         return content == null ? null : content.value();
     }
 
+    private @Nullable List<Value> offers(Wiring.Wire source) {
+        if (source.channel() != Wiring.NONE) {
+            Item head = store.head(source.channel());
+            return head == null ? List.of() : List.of(head.value());
+        }
+        List<Value> puts = schedule.clients(source.index()).stream()
+                .flatMap(client -> client.ops().stream())
+                .flatMap(op -> op.items.stream())
+                .limit(PUTS_LIMIT)
+                .map(Item::value)
+                .toList();
+        return puts.size() < PUTS_LIMIT ? puts : null;
+    }
+
     private void collectFailingCells(int number, List<Move> moves) {
         Layout.Region region = layout.regions.get(number);
-        Predicate<CellFailures.Cell> fails = CellFailures.at(wiring, region.cellReaders, this::content);
+        Predicate<CellFailures.Cell> fails = CellFailures.at(wiring, region.cellReaders, this::content, this::offers);
         for (int channel : region.fallibleAutomata) {
             for (int cell = 0; cell < store.cellCount(channel); cell++) {
                 Item content = store.cell(channel, cell);

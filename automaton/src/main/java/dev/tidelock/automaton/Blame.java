@@ -1,0 +1,141 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.End;
+import dev.tidelock.model.Term;
+import dev.tidelock.model.Value;
+import java.lang.ref.SoftReference;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the item to refuse or set aside when an expression of a {@link Flow} fails. The suspects are the items from which the
+ * operands at fault were made. Of several, a put goes first, since its client is told and nothing acknowledged is lost.
+ */
+final class Blame {
+    /**
+     * An evaluation in an atom that has failed.
+     *
+     * @param origin the {@linkplain #first first} of all the ends that its arguments came from, or none
+     */
+    record Evaluation(
+            int atom,
+            List<Term> terms,
+            Expression expression,
+            List<Value> arguments,
+            int origin,
+            ExpressionException failure) {}
+
+    private final Flow flow;
+    private final Circuit circuit;
+    private final Ages ages;
+
+    /** By the terms of an expression's several arguments: their values when it last succeeded. */
+    private final IdentityHashMap<List<Term>, SoftReference<Value[]>> lastGood = new IdentityHashMap<>(0);
+
+    Blame(Flow flow, Ages ages) {
+        this.flow = flow;
+        this.ages = ages;
+        circuit = flow.circuit;
+    }
+
+    void succeeded(List<Term> terms, Value[] arguments) {
+        if (arguments.length > 1) {
+            lastGood.put(terms, new SoftReference<>(arguments));
+        }
+    }
+
+    Colouring.Failure assign(Evaluation failed) {
+        String cause = failed.failure().description();
+        Provenance all = new Provenance(flow);
+        failed.terms().forEach(term -> all.trace(failed.atom(), term, List.of()));
+        BitSet suspects = items(all);
+        BitSet unproven = suspects;
+        if (suspects.cardinality() > 1) {
+            Diagnosis.Finding finding = Diagnosis.of(failed, flow.effort);
+            BitSet proven = proven(failed);
+            unproven = items(failed, finding, argument -> !proven.get(argument));
+            suspects = finding.missedLookUp() || unproven.isEmpty() ? items(failed, finding, _ -> true) : unproven;
+        }
+        int blamed = suspects.isEmpty() ? failed.origin() : first(suspects.stream());
+        return new Colouring.Failure(
+                blamed,
+                isPut(blamed) ? first(unproven.stream().filter(end -> !isPut(end) && !stays(end))) : Circuit.NONE,
+                cause);
+    }
+
+    /**
+     * Of two ends that are equally suspect, the one to blame: a put, then a buffer, then a cell that the step would use up.
+     * Between two of a kind it is the older, so that a bad item cannot stay while the good ones that meet it go.
+     */
+    int first(int left, int right) {
+        if (left == Circuit.NONE || right == Circuit.NONE) {
+            return Math.max(left, right);
+        }
+        if (rank(left) != rank(right)) {
+            return rank(left) < rank(right) ? left : right;
+        }
+        return ages.before(left, right) ? left : right;
+    }
+
+    private int first(IntStream ends) {
+        return ends.reduce(Circuit.NONE, this::first);
+    }
+
+    private int rank(int end) {
+        if (circuit.kind[end] != Kind.CELL) {
+            return isPut(end) ? 0 : 1;
+        }
+        return stays(end) ? 3 : 2;
+    }
+
+    private boolean isPut(int terminal) {
+        return terminal < circuit.ends && circuit.end(terminal).kind() == End.Kind.PUT;
+    }
+
+    private boolean stays(int end) {
+        return circuit.kind[end] == Kind.CELL && !flow.colouring.consumed[end];
+    }
+
+    private BitSet items(Evaluation failed, Diagnosis.Finding finding, IntPredicate arguments) {
+        Provenance provenance = new Provenance(flow);
+        for (Reads.Field field : finding.fields()) {
+            if (arguments.test(field.argument())) {
+                provenance.trace(failed.atom(), failed.terms().get(field.argument()), field.path());
+            }
+        }
+        return items(provenance);
+    }
+
+    /** An atom's own state is no suspect, since emptying it could stop the connector for good. */
+    private static BitSet items(Provenance provenance) {
+        BitSet items = (BitSet) provenance.ends.clone();
+        items.andNot(provenance.state);
+        return items;
+    }
+
+    /** The arguments with which the expression's last success would have been one too. */
+    private BitSet proven(Evaluation failed) {
+        BitSet proven = new BitSet();
+        SoftReference<Value[]> kept = lastGood.get(failed.terms());
+        Value @Nullable [] good = kept == null ? null : kept.get();
+        for (int i = 0; good != null && i < good.length; i++) {
+            Value[] mixed = good.clone();
+            mixed[i] = failed.arguments().get(i);
+            proven.set(i, succeeds(failed.expression(), mixed));
+        }
+        return proven;
+    }
+
+    private boolean succeeds(Expression expression, Value[] arguments) {
+        try {
+            var _ = expression.apply(flow.effort, arguments);
+            return true;
+        } catch (ExpressionException _) {
+            return false;
+        }
+    }
+}

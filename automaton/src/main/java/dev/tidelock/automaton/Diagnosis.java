@@ -1,0 +1,155 @@
+package dev.tidelock.automaton;
+
+import com.google.common.collect.Iterables;
+import dev.cel.common.Operator;
+import dev.cel.common.ast.CelExpr;
+import dev.tidelock.model.Value;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what a failed evaluation failed on, for {@link Blame}. It descends to the innermost operation that fails although its
+ * operands do not. Of two operands, one is at fault if no other value in place of the second would do.
+ */
+final class Diagnosis {
+    static final String INDEX = Operator.INDEX.getFunction();
+
+    /**
+     * @param fields all that the operands at fault are made from
+     * @param missedLookUp whether a key was sought in vain, which a good key may be in a good table
+     */
+    record Finding(Set<Reads.Field> fields, boolean missedLookUp) {}
+
+    private final Expression expression;
+    private final Effort effort;
+
+    private Diagnosis(Expression expression, Effort effort) {
+        this.expression = expression;
+        this.effort = effort;
+    }
+
+    /** It costs the failed evaluation once more for each level of the expression. */
+    static Finding of(Blame.Evaluation failed, Effort effort) {
+        Expression expression = failed.expression();
+        Reads reads = Reads.in(expression);
+        Finding undivided = all(expression.syntax(), reads);
+        if (failed.failure().isTooCostly()) {
+            return undivided;
+        }
+        Diagnosis diagnosis = new Diagnosis(expression, effort);
+        effort.enter();
+        try {
+            return expression.bind(
+                    effort,
+                    failed.arguments().toArray(Value[]::new),
+                    bindings -> diagnosis.attempt(expression, bindings) == null
+                            ? diagnosis.descend(expression.syntax(), reads, bindings)
+                            : undivided);
+        } catch (ExpressionException _) {
+            return diagnosis.unreadable(failed.arguments(), undivided);
+        } finally {
+            effort.leave();
+        }
+    }
+
+    private Finding unreadable(List<Value> arguments, Finding otherwise) {
+        for (int i = 0; i < arguments.size(); i++) {
+            try {
+                var _ = expression.bind(effort, new Value[] {arguments.get(i)}, Map::size);
+            } catch (ExpressionException _) {
+                return new Finding(Set.of(new Reads.Field(i, List.of())), false);
+            }
+        }
+        return otherwise;
+    }
+
+    private static Finding all(CelExpr part, Reads reads) {
+        return new Finding(reads.of(part, List.of()), false);
+    }
+
+    /** The part is known to fail. */
+    private Finding descend(CelExpr part, Reads reads, Map<String, Object> bindings) throws ExpressionException {
+        if (part.getKind() == CelExpr.ExprKind.Kind.COMPREHENSION) {
+            return descendIntoLoop(part, reads, bindings);
+        }
+        List<CelExpr> operands = Reads.operands(part);
+        Object[] values = new Object[operands.size()];
+        for (int i = 0; i < values.length; i++) {
+            Object value = attempt(expression.part(operands.get(i)), bindings);
+            if (value == null) {
+                return descend(operands.get(i), reads, bindings);
+            }
+            if (part.callOrDefault().function().equals(Operator.CONDITIONAL.getFunction())) {
+                return value instanceof Boolean truth
+                        ? descend(operands.get(truth ? 1 : 2), reads, bindings)
+                        : all(operands.getFirst(), reads);
+            }
+            values[i] = value;
+        }
+        if (part.getKind() != CelExpr.ExprKind.Kind.CALL || values.length != 2) {
+            return all(part, reads);
+        }
+        if (part.call().function().equals(INDEX)) {
+            return values[0] instanceof Map || values[0] instanceof List
+                    ? new Finding(reads.of(part, List.of()), true)
+                    : all(operands.getFirst(), reads);
+        }
+        Expression operation = operation(part.call());
+        boolean leftFits =
+                standIns(values[0]).anyMatch(other -> attempt(operation, Map.of("x", values[0], "y", other)) != null);
+        boolean rightFits =
+                standIns(values[1]).anyMatch(other -> attempt(operation, Map.of("x", other, "y", values[1])) != null);
+        return all(leftFits == rightFits ? part : operands.get(leftFits ? 1 : 0), reads);
+    }
+
+    private Finding descendIntoLoop(CelExpr part, Reads reads, Map<String, Object> bindings)
+            throws ExpressionException {
+        CelExpr.CelComprehension loop = part.comprehension();
+        Object range = attempt(expression.part(loop.iterRange()), bindings);
+        if (range == null) {
+            return descend(loop.iterRange(), reads, bindings);
+        }
+        if (!((range instanceof Map<?, ?> map ? map.keySet() : range) instanceof Collection<?> elements)) {
+            return all(loop.iterRange(), reads);
+        }
+        Map<String, Object> inner = new HashMap<>(bindings);
+        inner.put(loop.accuVar(), expression.part(loop.accuInit()).evaluate(effort, bindings));
+        Expression body = expression.part(loop.loopStep());
+        for (Object element : Iterables.limit(elements, Expressions.MAX_ITERATIONS)) {
+            inner.put(loop.iterVar(), element);
+            if (attempt(body, inner) == null) {
+                return descend(loop.loopStep(), reads.inside(loop), inner);
+            }
+        }
+        return all(loop.iterRange(), reads);
+    }
+
+    /** The call on {@code x} and {@code y}. A logical one is made to need both. */
+    private static Expression operation(CelExpr.CelCall call) {
+        String function = call.function();
+        String text = Operator.lookupBinaryOperator(function)
+                .map(sign -> sign.equals("&&") || sign.equals("||") ? "!x == !y" : "x " + sign + " y")
+                .orElse("x." + function + "(y)");
+        return Expressions.compile(text, List.of("x", "y"));
+    }
+
+    /** If any second operand makes a function of the language work on this one, one of these does. */
+    private static Stream<Object> standIns(Object operand) {
+        return Stream.of(operand, 0L, 1L, "UTC", Duration.ZERO, Instant.EPOCH, List.of());
+    }
+
+    private @Nullable Object attempt(Expression part, Map<String, Object> bindings) {
+        try {
+            return part.evaluate(effort, bindings);
+        } catch (ExpressionException _) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,29 @@
+# Blaming the item at fault
+
+**The problem.** An expression that read several items set the longest-waiting one aside when it failed. Five puts with a misspelt field
+thus moved all five berths of a pool to `dead-letter` (`faults/refused_put_sets_good_items_aside.py`). A bad `variable` likewise condemned every
+buffered item that met it.
+
+| Option | Verdict |
+|---|---|
+| The oldest item | The bug. |
+| Always the put | One bad item in a buffer then has every put refused, for good. |
+| Try each item with made-up partners | Not built. A branch clears a bad item, and a partner that cannot be made up condemns a good one. |
+| Try the put with the next item of the buffer | Not built. A `fifo1` has none, and two bad items in a row block as before. |
+| Find the operation that fails, and what its operands were made from | Chosen, with the next two for what it cannot tell. |
+| Try each item with the partners of the last success | It tells `1 + "1"` apart in any connector that has worked since its last failover. |
+| Count the puts refused beside one item | The last resort. |
+
+**How.** `Diagnosis` evaluates subexpressions, from the root down to the innermost that fails. At a call with two operands it tries each with a few
+stand-ins for the other. `Reads` and `Provenance` follow the operand back through literals and earlier expressions of the step, so a pair that a `binop` has made is
+split again. All of it runs only after a failure that has several suspects. A success costs one soft reference.
+
+**A wrong first thought.** The last success cannot convict after a missed look-up. A table that has rightly lost a key fails with the old key, and the put with that
+key works with the old table. There it only acquits.
+
+**What is a guess.** With no success to go by, `1 + "1"` is the same whichever side is wrong, so every rule either blocks or costs a good item at times. Ten
+refusals for one dead letter is a choice and not a measurement. It applies only to an item that no evidence acquits.
+
+**A running total is never a suspect beside an item.** Emptying it would silently start it again.
+
+**Tests.** `BlameTest`. `verify` now lets a cell be set aside beside a put or a buffered item on which its expression fails.

@@ -1,0 +1,208 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.model.Value.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.model.Value;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Which item is blamed when an expression that reads a request's and a pool's fails. */
+class BlameTest {
+    private static final String DIRECT = "sync(request, a) fifo<10>(free, b) ";
+    private static final String QUEUED = "fifo<10>(request, a) fifo<10>(free, b) ";
+
+    /** Channels from a and b to c, with a good and a bad item for each. */
+    record Join(String channels, String goodA, String badA, String goodB, String badB) {}
+
+    private static String binop(String expression) {
+        return "binop<\"" + expression + "\">(a, b, c)";
+    }
+
+    static Stream<Join> tellable() {
+        return Stream.of(
+                new Join(binop("{'ship': a.n, 'berth': b.n}"), "{'n': 1}", "{'m': 1}", "{'n': 2}", "{'m': 2}"),
+                new Join(binop("a * b"), "2", "'2'", "3", "'3'"),
+                new Join(binop("a < b"), "2", "null", "3", "[3]"),
+                new Join(binop("a / b"), "0", "'x'", "3", "0"),
+                new Join(binop("a && b"), "true", "1", "true", "2"),
+                new Join(binop("b[a]"), "0", "'x'", "[1]", "7"),
+                new Join(binop("a.matches(b)"), "'x'", "1", "'x'", "'('"),
+                new Join(binop("a.big ? b.n : b.never"), "{'big': true}", "{'big': 1}", "{'n': 2}", "{}"),
+                new Join(binop("b.map(b, b.n * a.n)"), "{'n': 1}", "{}", "[{'n': 2}]", "[{'n': 2}, {}]"),
+                new Join(
+                        "binop<\"{'ship': a, 'berth': b}\">(a, b, pair) filter<\"value.ship.n < value.berth.n\">(pair, c)",
+                        "{'n': 1}",
+                        "{}",
+                        "{'n': 2}",
+                        "{'n': null}"),
+                new Join(
+                        "binop<\"[a, b]\">(a, b, pair) transformer<\"value[0].n + value[1].n\">(pair, c)",
+                        "{'n': 1}",
+                        "{}",
+                        "{'n': 2}",
+                        "{'m': 2}"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("tellable")
+    void badPutsLeaveThePoolAlone(Join join) {
+        Booking booking = new Booking(DIRECT + join.channels());
+        booking.free(join.goodB(), join.goodB());
+
+        booking.request(join.badA(), 10);
+        booking.request(join.goodA(), 2);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+        assertThat(booking.booked.taken).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("tellable")
+    void aBadItemInThePoolCostsNoPut(Join join) {
+        Booking booking = new Booking(DIRECT + join.channels());
+        booking.request(join.goodA(), 1);
+
+        booking.free(join.badB(), join.goodB());
+
+        assertThat(booking.deadLetters.taken).containsExactly(value(join.badB()));
+        assertThat(booking.booked.taken).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("tellable")
+    void ofTwoBufferedItemsTheBadOneGoesThoughItIsYounger(Join join) {
+        Booking booking = new Booking(QUEUED + join.channels());
+        booking.request(join.goodA(), 1);
+
+        booking.free(join.badB(), join.goodB());
+
+        assertThat(booking.deadLetters.taken).containsExactly(value(join.badB()));
+        assertThat(booking.booked.taken).hasSize(1);
+    }
+
+    @Test
+    void anyNumberOfPutsThatLackAFieldCostNoItem() {
+        Booking booking = new Booking(DIRECT + binop("a.n + b"));
+        booking.free("1");
+
+        booking.request("{}", 50);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+    }
+
+    @Test
+    void opaqueBytesAreAtFault() {
+        Booking booking = new Booking(DIRECT + binop("[a, b]"));
+        Value bytes = new Value(ByteString.copyFromUtf8("x"), true);
+        booking.request("1", 1);
+
+        booking.pool.put(bytes);
+        booking.free("2");
+
+        assertThat(booking.deadLetters.taken).containsExactly(bytes);
+        assertThat(booking.booked.taken).containsExactly(json("[1,2]"));
+    }
+
+    @Test
+    void anItemThatOnlyDoesNotSuitThePutsGoesAfterTenOfThem() {
+        Booking booking = new Booking(DIRECT + binop("a + b"));
+        booking.free("'1'", "2");
+
+        booking.request("1", 10);
+        assertThat(booking.deadLetters.taken).isEmpty();
+        booking.request("1", 1);
+
+        assertThat(booking.deadLetters.taken).containsExactly(value("'1'"));
+        assertThat(booking.booked.taken).containsExactly(json("3"));
+    }
+
+    @Test
+    void theLastSuccessTellsWhichOfTwoThatDoNotSuitIsAtFault() {
+        Booking booking = new Booking(DIRECT + binop("a + b"));
+        booking.free("1", "2", "'3'", "4");
+
+        booking.request("10", 1);
+        booking.request("'10'", 50);
+        booking.request("10", 2);
+
+        assertThat(booking.deadLetters.taken).containsExactly(value("'3'"));
+        assertThat(booking.booked.taken).containsExactly(json("11"), json("12"), json("14"));
+    }
+
+    @Test
+    void aBadVariableCondemnsNoneOfTheItemsThatMeetIt() {
+        Booking booking = new Booking("fifo<10>(request, a) variable(free, b) " + binop("a * b.rate"));
+        booking.request("2", 3);
+
+        booking.free("{'rat': 5}", "{'rate': 5}");
+
+        assertThat(booking.deadLetters.taken).containsExactly(value("{'rat': 5}"));
+        assertThat(booking.booked.taken).hasSize(3);
+    }
+
+    @Test
+    void aTableStaysWhateverKeysAreSoughtInIt() {
+        Booking booking = new Booking("sync(request, a) variable(free, b) " + binop("b[a]"));
+        booking.free("{'x': 1, 'y': 2}");
+        booking.request("'x'", 1);
+        booking.free("{'z': 3}");
+
+        booking.request("'y'", 50);
+        booking.free("{}");
+        booking.request("'y'", 1);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+    }
+
+    @Test
+    void aRunningTotalIsNotBlamed() {
+        Booking booking = new Booking("fifo1(request, a) sync(free, a) readwrite<\"b / a\">(c, a)");
+        booking.free("0");
+
+        booking.request("1", 1);
+
+        assertThat(booking.deadLetters.taken).containsExactly(json("1"));
+    }
+
+    private static Value value(String text) {
+        return json(text.replace('\'', '"'));
+    }
+
+    private static final class Booking {
+        final Lockstep cluster;
+        final Service pool;
+        final Service requests;
+        final Service booked;
+        final Service deadLetters;
+
+        Booking(String channels) {
+            cluster = new Lockstep("(free, request, booked) { " + channels + " sync(c, booked) }", "");
+            pool = cluster.open("free");
+            requests = cluster.open("request");
+            booked = cluster.open("booked");
+            deadLetters = cluster.open("dead-letter");
+            for (int i = 0; i < 5; i++) {
+                booked.take();
+                deadLetters.take();
+            }
+        }
+
+        void free(String... items) {
+            for (String item : items) {
+                pool.put(value(item));
+                cluster.run(10);
+            }
+        }
+
+        void request(String item, int times) {
+            for (int i = 0; i < times; i++) {
+                requests.put(value(item));
+                cluster.run(10);
+            }
+        }
+    }
+}
