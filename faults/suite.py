@@ -35,13 +35,23 @@ class Case(NamedTuple):
         return " ".join([self.script, *self.arguments])
 
 
+def read_rows(name: str) -> list[list[str]]:
+    return [row for line in (FOLDER / name).read_text().splitlines() if (row := shlex.split(line, comments=True))]
+
+
 def read_cases() -> list[Case]:
-    rows = [shlex.split(line, comments=True) for line in (FOLDER / "cases.txt").read_text().splitlines()]
-    cases = [Case(row[0], row[1], row[2:]) for row in rows if row]
+    cases = [Case(row[0], row[1], row[2:]) for row in read_rows("cases.txt")]
     scripts = {path.stem for path in FOLDER.glob("*.py") if SCRIPT.search(path.read_text())}
     if strays := scripts ^ {case.script for case in cases}:
         sys.exit(f"error: cases.txt and the scripts disagree on {', '.join(sorted(strays))}")
     return cases
+
+
+def read_guards(cases: list[Case]) -> list[Case]:
+    guards = [Case("fixed", row[0], row[1:]) for row in read_rows("guards.txt")]
+    if strays := [str(guard) for guard in guards if guard not in cases]:
+        sys.exit(f"error: guards.txt names what is no fixed case: {', '.join(strays)}")
+    return guards
 
 
 def exit_code(case: Case, cores: list[int], log: Path) -> int | None:
@@ -67,9 +77,14 @@ def exit_code(case: Case, cores: list[int], log: Path) -> int | None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("which", nargs="+", help="open, fixed, or the names of scripts")
+    parser.add_argument("which", nargs="+", help="guards, open, fixed, or the names of scripts or cases")
     which = set(parser.parse_args().which)
-    cases = [case for case in read_cases() if case.state in SECONDS and which & {case.state, case.script}]
+    runnable = [case for case in read_cases() if case.state in SECONDS]
+    if "guards" in which:
+        which.update(map(str, read_guards(runnable)))
+    cases = [case for case in runnable if which & {case.state, case.script, str(case)}]
+    if not cases:
+        parser.error("no case has such a name or state")
     LOGS.mkdir(parents=True, exist_ok=True)
     cores = sorted(os.sched_getaffinity(0))
     places = max(1, len(cores) // CORES_EACH)

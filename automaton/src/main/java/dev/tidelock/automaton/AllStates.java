@@ -123,11 +123,13 @@ final class AllStates {
         }
     }
 
-    private static boolean testsUnknown(Contents contents, Region region, Colouring candidate, int end, boolean holdsItems) {
+    private static boolean testsUnknown(
+            Contents contents, Region region, Colouring candidate, int end, boolean holdsItems) {
         if (View.unknown(contents.first(region.storeOf[end]))) {
             return true;
         }
-        // A known item can be blamed for a rule's expression that also reads an unknown one. An atom's own state cannot.
+        // A known item can be blamed for a rule's expression that also reads an unknown one. An atom's own state
+        // cannot.
         return holdsItems
                 && region.circuit.has(Kind.RULES)
                 && IntStream.range(0, candidate.nodes.size())

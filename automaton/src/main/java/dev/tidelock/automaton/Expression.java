@@ -166,9 +166,7 @@ final class Expression {
             shallow &= item.depth() <= SHALLOW_LEVELS;
             bindings.put(variables.get(i), item.root());
         }
-        return shallow
-                ? work.apply(bindings)
-                : LargeStack.call(ExpressionException.class, () -> work.apply(bindings));
+        return shallow ? work.apply(bindings) : LargeStack.call(ExpressionException.class, () -> work.apply(bindings));
     }
 
     private Items.Tree parse(Value item) throws ExpressionException {

@@ -300,7 +300,10 @@ final class Flow {
                 result = expression.holds(effort, item) ? item : null;
             }
         } catch (ExpressionException e) {
-            expressionFailed(new Blame.Evaluation(atom, List.of(new Term.Input(0)), expression, List.of(item), origin, e), cause, node);
+            expressionFailed(
+                    new Blame.Evaluation(atom, List.of(new Term.Input(0)), expression, List.of(item), origin, e),
+                    cause,
+                    node);
             passOrPostpone(atom, cause);
             return;
         }

@@ -268,7 +268,10 @@ final class RuleFiring {
             flow.blame.succeeded(term.arguments(), arguments);
             return result;
         } catch (ExpressionException e) {
-            flow.expressionFailed(new Blame.Evaluation(atom, term.arguments(), expression, List.of(arguments), suspect, e), cause, someNode());
+            flow.expressionFailed(
+                    new Blame.Evaluation(atom, term.arguments(), expression, List.of(arguments), suspect, e),
+                    cause,
+                    someNode());
             return View.UNKNOWN;
         }
     }

@@ -57,7 +57,8 @@ public final class CellFailures {
     }
 
     /** Evaluates the expressions of {@code channels} on all that the cells can send them. */
-    public static Predicate<Cell> at(Wiring wiring, BitSet channels, Function<Cell, @Nullable Value> contents, Offers offers) {
+    public static Predicate<Cell> at(
+            Wiring wiring, BitSet channels, Function<Cell, @Nullable Value> contents, Offers offers) {
         CellFailures failures = new CellFailures(wiring, contents, offers);
         channels.stream().forEach(failures::evaluate);
         return cell -> failures.cutShort || failures.failing.contains(cell);
@@ -112,7 +113,9 @@ public final class CellFailures {
         int channel = wire.channel();
         if (channel == Wiring.NONE || wiring.isBuffer(channel)) {
             List<Value> items = offers.at(wire);
-            return items == null ? List.of(new Made(null, Set.of(), true)) : items.stream().map(item -> new Made(item, Set.of(), true)).toList();
+            return items == null
+                    ? List.of(new Made(null, Set.of(), true))
+                    : items.stream().map(item -> new Made(item, Set.of(), true)).toList();
         }
         return switch (wiring.primitive(channel)) {
             case Primitive.SyncSpout _ -> List.of(new Made(Value.NULL, Set.of(), false));
