@@ -31,12 +31,13 @@ def case() -> Verdict:
             rules = [{"nodes": "*", "site": cluster.servers[third].site}]
             deploy = {"name": name, "connector": connector, "placement": rules}
             cluster.call("deploy", deploy, via).check()
+            late = undeploy | cluster.as_it_is(name) | {"id": "late"}
             time.sleep(1)
             began = now()
             with nullcontext() if args.control else cluster.held(via, leader):
                 if args.control:
                     cluster.fail("pause", via)
-                first = background(lambda: cluster.call("undeploy", undeploy, via, args.patience)).result()
+                first = background(lambda: cluster.call("undeploy", late, via, args.patience)).result()
                 cluster.call("undeploy", undeploy, leader).check()
                 cluster.call("deploy", deploy, leader).check()
                 for seq in range(1, ITEMS + 1):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""docs/api.md: "A change that a server has held up does nothing, and gets 503, once a later call has named the same
-connector".
+"""docs/api.md: a change that a server has held up does nothing once a later call has named the same
+connector.
 
 A server stands still for `--stall` seconds, with a forced `undeploy` over gRPC in its socket. Meanwhile the caller
 undeploys and deploys through another server, and an item is put. The item must still be there. With `--control` the
@@ -27,13 +27,14 @@ def case() -> Verdict:
 
         def held() -> object:
             if args.control:
-                return c.call("undeploy", UNDEPLOY, slow)
+                return c.call("undeploy", UNDEPLOY | version, slow)
             try:
-                return admin(undeploy_request())
+                return admin(undeploy_request(version))
             except grpc.RpcError as error:
                 return error.details()
 
         for trial in range(args.trials):
+            version = c.as_it_is("queue")
             time.sleep(2)
             os.kill(c.servers[slow].pid, signal.SIGSTOP)
             began = now()

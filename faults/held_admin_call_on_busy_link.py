@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""docs/api.md: "A change that a server has held up does nothing, and gets 503, once a later call has named the same
-connector". That also holds on a gRPC connection that carries other calls.
+"""docs/api.md: a change that a server has held up does nothing once a later call has named the same
+connector. That also holds on a gRPC connection that carries other calls.
 
 A server stands still for `--stall` seconds, with a forced `undeploy` in its socket. Until the stall, the connection was
 busy with `describe` calls. Meanwhile the caller undeploys and deploys through another server, and an item is put. The
@@ -35,7 +35,7 @@ def case() -> Verdict:
 
         def held() -> object:
             try:
-                return admin(undeploy_request())
+                return admin(undeploy_request(version))
             except grpc.RpcError as error:
                 return error.details()
 
@@ -43,6 +43,7 @@ def case() -> Verdict:
             background(watch)
         end = now() + args.seconds
         while now() < end and lost < 3:
+            version = c.as_it_is("queue")
             time.sleep(0.3 if args.stall < 0.4 else 1)
             os.kill(c.servers[slow].pid, signal.SIGSTOP)
             began = now()

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""docs/api.md: "A change that a server has held up does nothing, and gets 503, once a later call has named the same
-connector". That also holds for a gRPC call on a connection that was made during the stall.
+"""docs/api.md: a change that a server has held up does nothing once a later call has named the same
+connector. That also holds for a gRPC call on a connection that was made during the stall.
 
 A server stands still for `--stall` seconds. A client connects, and sends a forced `undeploy` without waiting for the
 server's settings, as HTTP/2 allows. Later the caller undeploys and deploys through another server, and an item is put.
@@ -44,12 +44,13 @@ def case() -> Verdict:
         host, _, port = slow.address.rpartition(":")
         for trial in range(args.trials):
             early = socket.create_connection((host, int(port))) if args.control else None
+            version = c.as_it_is("queue")
             time.sleep(2)
             os.kill(slow.pid, signal.SIGSTOP)
             began = now()
             time.sleep(0.02)
             with early or socket.create_connection((host, int(port))) as link:
-                link.sendall(first_call(undeploy_request()))
+                link.sendall(first_call(undeploy_request(version)))
                 time.sleep(args.stall / 4)
                 queue.renew_with_item(f"writer{trial}")
                 time.sleep(max(0, began + args.stall - now()))

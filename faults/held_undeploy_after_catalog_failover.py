@@ -28,9 +28,10 @@ def case() -> Verdict:
         rules = [{"nodes": "*", "site": cluster.servers[other].site}]
         deploy = {"name": "queue", "connector": connector, "placement": rules, "confirm": True}
         cluster.call("deploy", deploy, other).check()
+        late = undeploy | cluster.as_it_is("queue")
         cluster.fail("pause", held)
         began = now()
-        first = background(lambda: cluster.call("undeploy", undeploy, held, 70 if args.keep_open else 1))
+        first = background(lambda: cluster.call("undeploy", late, held, 70 if args.keep_open else 1))
         time.sleep(1.1)
         cluster.call("undeploy", undeploy, other).check()
         cluster.call("deploy", deploy, other).check()

@@ -3,15 +3,15 @@
 import json
 import uuid
 
-from cluster import QUEUE, Cluster
+from cluster import QUEUE, Cluster, Json
 from port_stream import field
 
 UNDEPLOY = {"name": "queue", "force": True}
 
 
-def undeploy_request() -> bytes:
+def undeploy_request(version: Json) -> bytes:
     """For `Admin.Call`, with an id of its own."""
-    return field(1, "undeploy") + field(2, json.dumps(UNDEPLOY)) + field(3, uuid.uuid4().hex)
+    return field(1, "undeploy") + field(2, json.dumps(UNDEPLOY | version)) + field(3, uuid.uuid4().hex)
 
 
 class Redeployed:

@@ -46,13 +46,15 @@ def fifo(*initial: str) -> Json:
     return {"is": "Fifo", "capacity": 1000, "initial": initial}
 
 
-def admin(c: Cluster, method: str, body: Json, via: int = 0) -> str:
+def admin(c: Cluster, method: str, body: Json, via: int = 0, version: str = "") -> str:
     """Calls over gRPC, as the commands do, and gives the status."""
     with connect(c.servers[via].address) as channel:
         try:
-            request = field(1, method) + field(2, dumps(body, separators=(",", ":")))
+            request = field(1, method) + field(2, dumps(body, separators=(",", ":"))) + field(4, version)
             channel.unary_unary("/tidelock.v1.Admin/Call")(request, timeout=120)
         except grpc.RpcError as error:
+            if error.code() == grpc.StatusCode.ABORTED:
+                return admin(c, method, body, via, dict(error.trailing_metadata())["tidelock-if-version"])
             return f"{error.code().name} {sub('[0-9]+', 'N', error.details())[:130]}"
     return "OK"
 

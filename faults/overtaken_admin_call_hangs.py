@@ -15,8 +15,9 @@ def case() -> Verdict:
     with Cluster(3, "512m") as cluster:
         cluster.deploy("q", QUEUE)
         cluster.call("move", {"connector": "q", "to": "s1"}).check()
+        late = {"connector": "q", "to": "s1"} | cluster.as_it_is("q")
         cluster.fail("pause", 2)
-        first = background(lambda: cluster.call("move", {"connector": "q", "to": "s1"}, 2, 70))
+        first = background(lambda: cluster.call("move", late, 2, 70))
         time.sleep(1.5)
         if not args.control:
             cluster.call("move", {"connector": "q", "to": "s2"}).check()

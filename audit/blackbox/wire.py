@@ -35,7 +35,11 @@ class Endpoint:
 
     async def call(self, method: str, request: dict[str, Any], patience_s: float = 10,
                    noted: Exchange | None = None) -> Reply:
-        return await self.send(f"POST /v1/{method}", json.dumps(request).encode(), patience_s, noted=noted)
+        """An admin change is meant for its subject as it is, so it is sent again with the version that a 412 tells."""
+        reply = await self.send(f"POST /v1/{method}", json.dumps(request).encode(), patience_s, noted=noted)
+        if reply.status == 412 and "ifVersion" in reply.fields:
+            return await self.call(method, request | {"ifVersion": reply.fields["ifVersion"]}, patience_s, noted)
+        return reply
 
     async def send(self, line: str, body: bytes = b"", patience_s: float = 10, header: str = "",
                    noted: Exchange | None = None) -> Reply:

@@ -25,8 +25,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls the administrative methods, with the same JSON as HTTP's {@code POST /v1/METHOD}. A call whose server fails or
  * falls silent is repeated at another, until the connect timeout has passed with none that can answer.
+ *
+ * <p>A change names the version of its subject, so that no copy of it acts after a later change. The first try names none, and
+ * its refusal tells the version.
  */
 public final class AdminClient {
+    /** The trailer in which a server tells the version that a change must name. */
+    public static final Metadata.Key<String> IF_VERSION =
+            Metadata.Key.of("tidelock-if-version", Metadata.ASCII_STRING_MARSHALLER);
+
     private static final long DIAL_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long PULSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -34,22 +41,45 @@ public final class AdminClient {
 
     private record Dialled(String address, ManagedChannel channel) {}
 
+    /** A refusal for the version. {@code repeated} says that a try before it had no outcome. */
+    private record Stale(String present, String message, boolean repeated) {}
+
     private final Servers servers;
 
     AdminClient(Servers servers) {
         this.servers = servers;
     }
 
-    /** Waits for as long as a live server works on the call. */
+    /** Waits for as long as a live server works on the call. A change applies to its subject as it is during this call. */
     public String call(String method, String json) {
+        return call(method, json, "");
+    }
+
+    /** As {@link #call(String, String)}, but a change fails with {@code CONFLICT} unless its subject is still at that version. */
+    public String call(String method, String json, String ifVersion) {
         List<String> replies = new ArrayList<>();
-        AdminRequest request = AdminRequest.newBuilder()
+        AdminRequest.Builder request = AdminRequest.newBuilder()
                 .setMethod(method)
                 .setJson(json)
                 .setId(UUID.randomUUID().toString())
-                .build();
-        run(AdminGrpc.getCallMethod(), request, reply -> !replies.add(reply));
-        return replies.get(0);
+                .setIfVersion(ifVersion);
+        // The server that has answered is asked first from then on.
+        List<String> addresses = new ArrayList<>(servers.known());
+        while (true) {
+            Stale stale = run(AdminGrpc.getCallMethod(), request.build(), addresses, reply -> !replies.add(reply));
+            if (stale == null) {
+                return replies.get(0);
+            }
+            if (stale.repeated() && !request.getIfVersion().isEmpty()) {
+                throw new TidelockException(
+                        Code.UNREACHABLE, "an earlier try may have taken effect, and " + stale.message());
+            }
+            // If it was refused for the version that it named, the JSON names another.
+            if (!ifVersion.isEmpty() || stale.present().equals(request.getIfVersion())) {
+                throw new TidelockException(Code.CONFLICT, stale.message());
+            }
+            request.setIfVersion(stale.present());
+        }
     }
 
     /**
@@ -60,26 +90,35 @@ public final class AdminClient {
         run(
                 AdminGrpc.getTraceMethod(),
                 TraceRequest.newBuilder().setConnector(connector).build(),
+                new ArrayList<>(servers.known()),
                 onStep);
     }
 
-    private <T> void run(MethodDescriptor<T, AdminReply> method, T request, Predicate<String> wantsMore) {
+    /** Returns null if the call has ended well. */
+    private <T> @Nullable Stale run(
+            MethodDescriptor<T, AdminReply> method, T request, List<String> addresses, Predicate<String> wantsMore) {
         Loop.refuseToBlock();
-        List<String> addresses = new ArrayList<>(servers.known());
         long patienceNanos = servers.options().connectTimeout().toNanos();
         long deadlineNanos = System.nanoTime() + patienceNanos;
         int attempts = 0;
         try {
             while (true) {
                 Dialled server = dial(addresses, deadlineNanos);
+                var trailers = new Metadata();
                 Status status;
                 try {
-                    status = exchange(server, method, request, wantsMore);
+                    status = exchange(server, method, request, wantsMore, trailers);
                 } finally {
                     server.channel().shutdownNow();
                 }
                 if (status.isOk()) {
-                    return;
+                    return null;
+                }
+                String present = trailers.get(IF_VERSION);
+                if (present != null) {
+                    addresses.remove(server.address());
+                    addresses.add(0, server.address());
+                    return new Stale(present, TidelockException.describe(status), attempts > 0);
                 }
                 TidelockException error = TidelockException.of(status);
                 if (error.code() != Code.UNREACHABLE) {
@@ -101,10 +140,14 @@ public final class AdminClient {
     }
 
     private <T> Status exchange(
-            Dialled server, MethodDescriptor<T, AdminReply> method, T request, Predicate<String> wantsMore)
+            Dialled server,
+            MethodDescriptor<T, AdminReply> method,
+            T request,
+            Predicate<String> wantsMore,
+            Metadata trailers)
             throws InterruptedException {
         BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-        ClientCall<T, AdminReply> call = start(server.channel(), method, request, events);
+        ClientCall<T, AdminReply> call = start(server.channel(), method, request, events, trailers);
         while (true) {
             Object event = events.poll(PULSE_NANOS, TimeUnit.NANOSECONDS);
             if (event instanceof Status status) {
@@ -121,7 +164,11 @@ public final class AdminClient {
     }
 
     private static <T> ClientCall<T, AdminReply> start(
-            ManagedChannel channel, MethodDescriptor<T, AdminReply> method, T request, BlockingQueue<Object> events) {
+            ManagedChannel channel,
+            MethodDescriptor<T, AdminReply> method,
+            T request,
+            BlockingQueue<Object> events,
+            Metadata trailers) {
         // If the caller is itself serving a gRPC call, that call's end would cancel each of our attempts.
         Context callers = Context.ROOT.attach();
         ClientCall<T, AdminReply> call;
@@ -138,7 +185,8 @@ public final class AdminClient {
                     }
 
                     @Override
-                    public void onClose(Status status, Metadata trailers) {
+                    public void onClose(Status status, Metadata sent) {
+                        trailers.merge(sent);
                         events.add(status);
                     }
                 },
@@ -196,7 +244,7 @@ public final class AdminClient {
     /** gRPC tells why a channel has failed only to a call, which it fails at once. */
     private static String causeOfFailure(Dialled failed) throws InterruptedException {
         BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-        start(failed.channel(), AdminGrpc.getCallMethod(), AdminRequest.getDefaultInstance(), events);
+        start(failed.channel(), AdminGrpc.getCallMethod(), AdminRequest.getDefaultInstance(), events, new Metadata());
         return events.poll(RETRY_MILLIS, TimeUnit.MILLISECONDS) instanceof Status status
                 ? TidelockException.describe(status)
                 : failed.address() + " cannot be reached";

@@ -1,26 +1,9 @@
 package dev.tidelock.cluster;
 
-import java.util.UUID;
-
 /**
- * One call of an operator, however many copies of it are sent.
+ * What an operator's change says besides its request. All copies of one call say the same.
  *
- * @param arrivedNanos when this copy reached this server, by {@link System#nanoTime}
+ * @param id tells it from other calls with the same request and version; empty if the caller gave none
+ * @param ifVersion the version of its subject that it is meant for; empty for a subject that does not exist yet
  */
-public record AdminCall(String id, long arrivedNanos) {
-    private static final String UNNAMED = "unnamed:";
-
-    public static AdminCall fresh() {
-        return of("", System.nanoTime());
-    }
-
-    /** If the caller gave no id, as none does over HTTP, this copy gets its own. */
-    public static AdminCall of(String givenId, long arrivedNanos) {
-        return new AdminCall(givenId.isEmpty() ? UNNAMED + UUID.randomUUID() : givenId, arrivedNanos);
-    }
-
-    /** The same for all that may be repeats of one call. Any call without an id may repeat any other. */
-    public static String series(String id) {
-        return id.startsWith(UNNAMED) ? UNNAMED : id;
-    }
-}
+public record AdminCall(String id, String ifVersion) {}

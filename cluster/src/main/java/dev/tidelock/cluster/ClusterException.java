@@ -1,7 +1,7 @@
 package dev.tidelock.cluster;
 
 /** A request that was not carried out, with a message for people. */
-public final class ClusterException extends RuntimeException {
+public sealed class ClusterException extends RuntimeException permits StaleVersionException {
     private static final long serialVersionUID = 1L;
 
     /** What the caller can do about it. */

@@ -3,7 +3,7 @@ package dev.tidelock.cluster;
 import static dev.tidelock.cluster.TestCluster.at;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
@@ -18,10 +18,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -181,34 +181,59 @@ class DeployTest {
     void theRepeatOfAForcedUndeployTellsWhatItDropped() {
         cluster.deploy("counted", "main(in, out) { fifo<8>(in, out) }");
         assertThat(new TestClient(cluster, "counted", "in").put(1)).isEqualTo(TestClient.COMPLETED);
+        var call = new AdminCall("", versionOf("counted"));
         for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(cluster.admin().undeploy(new Undeploy("counted", true)).dropped())
+            assertThat(cluster.admin()
+                            .during(call)
+                            .undeploy(new Undeploy("counted", true))
+                            .dropped())
                     .isEqualTo(1);
         }
     }
 
     @Test
     void butAnotherCallHasDroppedNothing() {
-        ToLongFunction<String> force = id -> cluster.admin()
-                .during(AdminCall.of(id, System.nanoTime()))
+        deployWithAnItem("stale", 1);
+        var first = new AdminCall("", versionOf("stale"));
+        ToLongFunction<AdminCall> force = call -> cluster.admin()
+                .during(call)
                 .undeploy(new Undeploy("stale", true))
                 .dropped();
-        deployWithAnItem("stale", 1);
-        assertThat(Stream.of("first", "first", "second", "").mapToLong(force)).containsExactly(1L, 1L, 0L, 0L);
+        assertThat(force.applyAsLong(first)).isEqualTo(1);
+
+        var stale = catchThrowableOfType(StaleVersionException.class, () -> force.applyAsLong(new AdminCall("", "")));
+        assertThat(force.applyAsLong(new AdminCall("", stale.present()))).isZero();
 
         deployWithAnItem("stale", 2);
-        assertThat(Stream.of("", "third").mapToLong(force)).containsExactly(1L, 0L);
+        assertThat(force.applyAsLong(first)).isEqualTo(1);
+        assertThat(new TestClient(cluster, "stale", "out").take()).isEqualTo("1");
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
-    void norHasAnotherWithoutAnId() {
-        deployWithAnItem("unnamed", 1);
-        cluster.admin().undeploy(new Undeploy("unnamed", true));
+    void aDeployWithoutAVersionOnlyMakesOrCompares() {
+        ClusterAdmin bare = cluster.admin().during(new AdminCall("", ""));
+        cluster.deploy("other-form", "main(in, out) { fifo<3>(in, out) }");
+        cluster.deploy("form", "main(in, out) { fifo<2>(in, out) }");
+        BiFunction<String, Boolean, Deploy> like = (name, confirm) ->
+                new Deploy("bare", bare.describe(new Describe(name)).connector(), List.of(), false, confirm);
 
-        long again = cluster.admin().undeploy(new Undeploy("unnamed", true)).dropped();
+        assertThat(bare.deploy(like.apply("form", false)).applied()).isTrue();
+        assertThat(bare.deploy(like.apply("form", true)).changed()).isFalse();
+        String version = versionOf("bare");
+        assertThat(bare.deploy(like.apply("other-form", false)).ifVersion()).isEqualTo(version);
+        assertThatThrownBy(() -> bare.deploy(like.apply("other-form", true)))
+                .hasMessageEndingWith("send \"ifVersion\": \"" + version + "\"");
 
-        assumeThat(again).isZero();
+        cluster.admin().undeploy(new Undeploy("bare", false));
+        assertThatThrownBy(() -> bare.deploy(like.apply("form", false))).isInstanceOf(StaleVersionException.class);
+    }
+
+    private static String versionOf(String connector) {
+        return cluster.admin()
+                .status(new Status(connector))
+                .connectors()
+                .getFirst()
+                .ifVersion();
     }
 
     private static void deployWithAnItem(String name, long seq) {

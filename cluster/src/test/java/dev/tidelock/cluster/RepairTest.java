@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -171,9 +170,9 @@ class RepairTest {
             assertThat(down.catalog().waitingFor()).contains("server b1, which does not answer");
             assertThatThrownBy(() -> cluster.admin().recover(new Membership.Recover(0, "a1", false)))
                     .hasMessageContaining("may vanish");
-            var held = new AdminCall("held", System.nanoTime() - TimeUnit.MINUTES.toNanos(1));
+            var held = new AdminCall("held", "of an earlier outage");
             assertThatThrownBy(() -> cluster.admin().during(held).recover(new Membership.Recover(0, "a1", true)))
-                    .hasMessageContaining("held up");
+                    .isInstanceOf(StaleVersionException.class);
 
             cluster.admin().recover(new Membership.Recover(0, "a1", true));
             for (Status.ShardStatus each : down.shards()) {

@@ -155,9 +155,24 @@ class HttpApiTest {
             assertThat(put("fresh/in", seq, "0").status()).isEqualTo(200);
         }
         assertThat(put("frseh/in", 1, "0").field("error")).endsWith("did you mean 'fresh'?");
-        assertThat(anyServer().post("undeploy", "{'name': 'fresh'}").status()).isEqualTo(409);
+        var bare = anyServer().post("undeploy", "{'name': 'fresh', 'force': true}");
+        assertThat(bare.status()).isEqualTo(412);
         assertThat(anyServer()
-                        .post("undeploy", "{'name': 'fresh', 'force': true}")
+                        .post("undeploy", "{'name': 'fresh', 'ifVersion': 7}")
+                        .status())
+                .isEqualTo(400);
+        String undeploy = "{'ifVersion': '%s', 'name': 'fresh', 'force': %b, 'id': 'mine'}";
+        assertThat(anyServer()
+                        .post("undeploy", undeploy.formatted(bare.field("ifVersion"), false))
+                        .status())
+                .isEqualTo(409);
+        assertThat(anyServer()
+                        .post("undeploy", undeploy.formatted(bare.field("ifVersion"), true))
+                        .status())
+                .isEqualTo(412);
+        String version = anyServer().post("describe", "{'connector': 'fresh'}").field("ifVersion");
+        assertThat(anyServer()
+                        .post("undeploy", undeploy.formatted(version, true))
                         .field("dropped"))
                 .isEqualTo("3");
         for (int i = 0; i < 3; i++) {

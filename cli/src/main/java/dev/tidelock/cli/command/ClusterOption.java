@@ -84,13 +84,18 @@ final class ClusterOption {
     }
 
     String call(String method, Object request) {
+        return callAt("", method, request);
+    }
+
+    /** Makes a change only if its subject is still at that version. With an empty one, it applies to the subject as it is. */
+    String callAt(String ifVersion, String method, Object request) {
         ByteString json = Json.write(request);
         if (json.size() > AdminApi.REQUEST_BYTES) {
             throw Failure.badInput("as JSON, this %s has %d MiB, and the limit of a request is %d MiB"
                     .formatted(method, Math.ceilDiv(json.size(), 1 << 20), AdminApi.REQUEST_BYTES >> 20));
         }
         try (Tidelock cluster = connect()) {
-            return cluster.admin().call(method, json.toStringUtf8());
+            return cluster.admin().call(method, json.toStringUtf8(), ifVersion);
         }
     }
 

@@ -51,7 +51,7 @@ final class DeployCommand implements Callable<Integer> {
         String name = Objects.requireNonNullElse(givenName, source.name());
         Connector connector = source.compile();
         List<PlacementRule> rules = source.rules(connector, this::sites);
-        Deploy.Reply preview = deploy(new Deploy(name, connector, rules, force, false));
+        Deploy.Reply preview = deploy(new Deploy(name, connector, rules, force, false), "");
         if (preview.applied()) {
             return report(preview, preview.changed() ? "Deployed " + name : name + " is unchanged");
         }
@@ -62,7 +62,9 @@ final class DeployCommand implements Callable<Integer> {
             Output.note(name + " was not changed. --yes applies the change without asking.");
             return Failure.REFUSED;
         }
-        return report(deploy(new Deploy(name, connector, rules, force, true)), "Changed " + name);
+        // An answer to the question holds only for the difference that was shown.
+        String ifVersion = consent.given ? "" : preview.ifVersion();
+        return report(deploy(new Deploy(name, connector, rules, force, true), ifVersion), "Changed " + name);
     }
 
     private Set<String> sites() {
@@ -71,9 +73,9 @@ final class DeployCommand implements Callable<Integer> {
                 .collect(Collectors.toSet());
     }
 
-    private Deploy.Reply deploy(Deploy request) {
+    private Deploy.Reply deploy(Deploy request, String ifVersion) {
         try (var _ = Slow.saying("Deploying " + request.name())) {
-            return cluster.call("deploy", request, Deploy.Reply.class);
+            return ClusterOption.readReply(cluster.callAt(ifVersion, "deploy", request), Deploy.Reply.class);
         }
     }
 

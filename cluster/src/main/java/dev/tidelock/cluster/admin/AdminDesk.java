@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
@@ -19,13 +20,13 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.Changes;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
-import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
@@ -33,10 +34,11 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's requests at this server. Changes go to the catalog's leader; questions go to the shards. */
 public final class AdminDesk implements ClusterAdmin {
@@ -60,7 +62,8 @@ public final class AdminDesk implements ClusterAdmin {
     /** Apart, so that the cluster's status never waits for questions about a large connector. */
     private final ReadingRoom surveys;
 
-    private final Supplier<AdminCall> call;
+    /** Null for a caller in this process, whose changes are meant for their subjects as they are. */
+    private final @Nullable AdminCall call;
 
     public AdminDesk(
             String self, CatalogView view, Follower follower, Calls calls, Leaders leaders, LeaderCalls leaderCalls) {
@@ -74,7 +77,7 @@ public final class AdminDesk implements ClusterAdmin {
         deployCheck = new DeployCheck();
         details = new ReadingRoom(Runtime.getRuntime().maxMemory(), ROOM_PATIENCE);
         surveys = new ReadingRoom(Runtime.getRuntime().maxMemory(), ROOM_PATIENCE);
-        call = AdminCall::fresh;
+        call = null;
     }
 
     private AdminDesk(AdminDesk desk, AdminCall only) {
@@ -88,7 +91,7 @@ public final class AdminDesk implements ClusterAdmin {
         deployCheck = desk.deployCheck;
         details = desk.details;
         surveys = desk.surveys;
-        call = () -> only;
+        call = only;
     }
 
     @Override
@@ -103,36 +106,36 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Deploy.Reply deploy(Deploy request) {
-        return change(Controller.DEPLOY, deployCheck.check(request), DEPLOY_PATIENCE);
+        return change(
+                Controller.DEPLOY, Subject.connector(request.name()), deployCheck.check(request), DEPLOY_PATIENCE);
     }
 
     @Override
     public Undeploy.Reply undeploy(Undeploy request) {
         DeployCheck.requireName(request.name());
-        return change(Controller.UNDEPLOY, request, DEPLOY_PATIENCE);
+        return change(Controller.UNDEPLOY, Subject.connector(request.name()), request, DEPLOY_PATIENCE);
     }
 
     @Override
     public Move.Reply move(Move request) {
         DeployCheck.requireName(request.connector());
-        return change(Controller.MOVE, request, DEPLOY_PATIENCE);
+        return change(Controller.MOVE, Subject.connector(request.connector()), request, DEPLOY_PATIENCE);
     }
 
     @Override
     public Membership.Reply drain(Membership.Drain request) {
-        return change(Controller.DRAIN, request, DRAIN_PATIENCE);
+        return change(Controller.DRAIN, Subject.server(request.server()), request, DRAIN_PATIENCE);
     }
 
     @Override
     public Membership.Reply remove(Membership.Remove request) {
-        return change(Controller.REMOVE, request, DRAIN_PATIENCE);
+        return change(Controller.REMOVE, Subject.server(request.server()), request, DRAIN_PATIENCE);
     }
 
     @Override
     public Membership.Reply recover(Membership.Recover request) {
-        AdminCall made = call.get();
         fresh();
-        return new Recovery(view, follower, calls, leaderCalls).recover(request, made);
+        return versioned(made -> new Recovery(view, follower, calls, leaderCalls).recover(request, made));
     }
 
     @Override
@@ -174,7 +177,7 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Balance.Reply balance(Balance request) {
-        return change(Controller.BALANCE, request, DEPLOY_PATIENCE);
+        return change(Controller.BALANCE, Subject.BALANCER, request, DEPLOY_PATIENCE);
     }
 
     @Override
@@ -212,23 +215,33 @@ public final class AdminDesk implements ClusterAdmin {
     }
 
     /** Refreshes the view afterwards, so that this server routes by the change as soon as it has answered. */
-    private <Q, R> R change(Method<Q, R> method, Q request, Duration patience) {
-        AdminCall made = call.get();
+    private <Q, R> R change(Method<Q, R> method, Subject subject, Q request, Duration patience) {
         ByteString body = Codec.write(request);
-        var tries = new AtomicInteger();
-        Deadline deadline = Deadline.after(patience);
-        R reply = leaderCalls.callAfresh(
-                Shard.CATALOG,
-                Changes.carrying(method),
-                () -> {
-                    Changes.Moment before = leaderCalls.call(Shard.CATALOG, Controller.NOW, true, deadline.left());
-                    long ageNanos = System.nanoTime() - made.arrivedNanos();
-                    return new Changes.Copy(
-                            made.id(), ageNanos, before.earlier(ageNanos), tries.incrementAndGet(), body);
-                },
-                patience);
+        ByteString reply = versioned(made -> {
+            Changes.Answer answer = leaderCalls.call(
+                    Shard.CATALOG, Changes.carrying(method), Changes.Copy.of(method, made, body), patience);
+            if (answer.reply() == null) {
+                throw new StaleVersionException(subject.label(), made.ifVersion(), answer.present());
+            }
+            return answer.reply();
+        });
         fresh();
-        return reply;
+        return Codec.unpack(reply, method.reply());
+    }
+
+    /** The version of a call that came over the network is never renewed here, since that call may be a late copy. */
+    private <R> R versioned(Function<AdminCall, R> change) {
+        if (call != null) {
+            return change.apply(call);
+        }
+        var made = new AdminCall(UUID.randomUUID().toString(), "");
+        while (true) {
+            try {
+                return change.apply(made);
+            } catch (StaleVersionException stale) {
+                made = new AdminCall(made.id(), stale.present());
+            }
+        }
     }
 
     /** A catalog that has the connector, or that shows for certain that it is not deployed. */

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.CopyReport;
@@ -203,7 +204,8 @@ final class Census {
                 server.http(),
                 survey != null,
                 enrolment.state().name().toLowerCase(Locale.ROOT),
-                survey == null ? enrolment.version() : survey.release());
+                survey == null ? enrolment.version() : survey.release(),
+                Subject.server(server.id()).versionIn(catalog));
     }
 
     private Status.ShardStatus status(Shard shard) {
@@ -279,6 +281,11 @@ final class Census {
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
                 .map(buffer -> new Status.BufferStatus(buffer.name(), fills.of(layout, buffer), buffer.capacity()));
         return new Status.ConnectorStatus(
-                deployment.name(), deployment.stage().word(), ports, fragments.toList(), buffers.toList());
+                deployment.name(),
+                deployment.stage().word(),
+                ports,
+                fragments.toList(),
+                buffers.toList(),
+                Subject.connector(deployment.name()).versionIn(catalog));
     }
 }

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -148,7 +149,13 @@ final class Inspector {
                         end.capacity()));
             }
         }
-        return new Describe.Reply(deployment.name(), connector, nodes, flows, inWords(ends.silent().stream()));
+        return new Describe.Reply(
+                deployment.name(),
+                connector,
+                nodes,
+                flows,
+                inWords(ends.silent().stream()),
+                Subject.connector(deployment.name()).versionIn(catalog));
     }
 
     private Definition definition(Catalog catalog, Layout layout) {

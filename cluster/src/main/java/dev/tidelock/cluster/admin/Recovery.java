@@ -26,9 +26,6 @@ final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
-    /** Longer than it takes to ask every server. A call that is older was held up, and its caller may have moved on. */
-    private static final Duration FRESH = Duration.ofSeconds(15);
-
     private final CatalogView view;
     private final Follower follower;
     private final Calls calls;
@@ -110,9 +107,7 @@ final class Recovery {
         if (!request.confirm() || (request.risk() != null && !request.risk().equals(risk))) {
             throw refuse(risk);
         }
-        if (System.nanoTime() - call.arrivedNanos() > FRESH.toNanos()) {
-            throw Waiting.unavailable("this call was held up, and did nothing");
-        }
+        RecoveryVersion.require(call, List.of(id), catalog, census);
 
         List<String> kept = afresh ? List.of(request.server()) : survivors;
         LOG.warn("Recovering {} from {}, giving up {}", label, kept, lost);

@@ -21,6 +21,7 @@ public record Deploy(String name, Connector connector, List<PlacementRule> place
      *
      * @param changed false only if exactly this was deployed already
      * @param applied whether the requested connector now runs; false only if a change awaits {@code confirm}
+     * @param ifVersion what the next change to the connector names
      */
     public record Reply(
             String name,
@@ -30,5 +31,6 @@ public record Deploy(String name, Connector connector, List<PlacementRule> place
             List<Port> ports,
             int channels,
             int regions,
-            int fragments) {}
+            int fragments,
+            String ifVersion) {}
 }

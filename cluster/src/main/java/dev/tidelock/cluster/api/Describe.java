@@ -12,9 +12,15 @@ public record Describe(String connector) {
      * @param nodes one for each node of {@code connector}, in the same order
      * @param unreachable in words, the parts that did not answer; their ends are left out, and so are the ends of a
      *     buffer that has a half there
+     * @param ifVersion what a change to the connector names
      */
     public record Reply(
-            String name, Connector connector, List<Node> nodes, List<Flow> ends, List<String> unreachable) {}
+            String name,
+            Connector connector,
+            List<Node> nodes,
+            List<Flow> ends,
+            List<String> unreachable,
+            String ifVersion) {}
 
     /** Where a node runs. Region and shard are -1 for a node that no fragment needs. */
     public record Node(

@@ -30,7 +30,8 @@ public record Status(@Nullable String connector) {
             String http,
             boolean up,
             String state,
-            String version) {}
+            String version,
+            String ifVersion) {}
 
     /**
      * One replicated group.
@@ -46,7 +47,12 @@ public record Status(@Nullable String connector) {
 
     /** {@code state} is "running", "installing", "changing" or "stopping". */
     public record ConnectorStatus(
-            String name, String state, List<Port> ports, List<FragmentStatus> fragments, List<BufferStatus> buffers) {}
+            String name,
+            String state,
+            List<Port> ports,
+            List<FragmentStatus> fragments,
+            List<BufferStatus> buffers,
+            String ifVersion) {}
 
     /**
      * One fragment, or several on one shard that have only hidden nodes. Those are listed singly only if the request

@@ -7,9 +7,6 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,16 +21,13 @@ public final class CatalogView {
 
     private static final Duration EDITION_LIFE_PER_SERVER = Duration.ofNanos(500_000);
 
-    private static final int DATED_VERSIONS = 4096;
-
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     // Most followers ask for the same span, and a thousand may do so at once.
     private final ConcurrentMap<Span, ByteString> deltas =
             CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
     private final Sightings sightings = new Sightings();
     private final Whereabouts whereabouts = new Whereabouts();
-    // Guarded by this.
-    private final NavigableMap<Long, Long> heardNanos = new TreeMap<>();
+
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
@@ -44,18 +38,11 @@ public final class CatalogView {
     public CatalogView(Catalog stored) {
         catalog = stored;
         whereabouts.note(stored);
-        heardNanos.put(stored.version(), System.nanoTime());
     }
 
     /** {@link Catalog#EMPTY} until this server has found its cluster. */
     public Catalog get() {
         return catalog;
-    }
-
-    /** By when this server had heard of the version, which had therefore been written. */
-    public synchronized long heardNanos(long version) {
-        Map.Entry<Long, Long> heard = heardNanos.ceilingEntry(version);
-        return heard == null ? System.nanoTime() : heard.getValue();
     }
 
     public Sightings sightings() {
@@ -164,10 +151,6 @@ public final class CatalogView {
             }
             catalog = next;
             whereabouts.note(next);
-            heardNanos.put(next.version(), System.nanoTime());
-            if (heardNanos.size() > DATED_VERSIONS) {
-                heardNanos.pollFirstEntry();
-            }
             woken = changed;
             changed = new CompletableFuture<>();
         }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param other while freezing, the layout to come; in later stages, the one before
  * @param move the one that is under way
  * @param dropped how many items a forced undeploy drops, from when it has counted them
- * @param toldTo the series of calls that was answered with that count, once one was
+ * @param toldTo the call that was answered with that count, once one was
  * @param steps null if none have been counted. An {@link Edit} then keeps those of the row before.
  */
 public record Deployment(
@@ -111,8 +111,8 @@ public record Deployment(
                 name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null, steps);
     }
 
-    public Deployment withToldTo(String series) {
-        return new Deployment(name, stage, layout, other, move, dropped, series, steps);
+    public Deployment withToldTo(String callId) {
+        return new Deployment(name, stage, layout, other, move, dropped, callId, steps);
     }
 
     Deployment withSteps(@Nullable StepCount count) {

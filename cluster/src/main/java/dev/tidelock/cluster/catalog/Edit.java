@@ -56,6 +56,10 @@ public final class Edit {
         settings.put(call.key(), new Table.Row<>(version(), Codec.write(call).toStringUtf8()));
     }
 
+    public void setVersion(Subject subject, String next) {
+        settings.put(subject.key(), new Table.Row<>(version(), next));
+    }
+
     public void setBalancing(boolean on) {
         settings.put(Catalog.BALANCING, new Table.Row<>(version(), Boolean.toString(on)));
     }

@@ -12,15 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts the calls, from 0
  * @param version of the catalog when it began
+ * @param id a digest of all that the call said, and the version that it gave its subject
  * @param subject what it changes
  * @param refusal if it ended with nothing changed
+ * @param reply packed, if it ended well
  */
 public record RecentCall(
         long number,
         long version,
         String id,
         String subject,
-        @Nullable Refusal refusal) {
+        @Nullable Refusal refusal,
+        @Nullable ByteString reply) {
     public static final int KEPT = 256;
     private static final String PREFIX = "call.";
 
@@ -37,7 +40,11 @@ public record RecentCall(
     }
 
     public RecentCall refused(Refusal how) {
-        return new RecentCall(number, version, id, subject, how);
+        return new RecentCall(number, version, id, subject, how, null);
+    }
+
+    public RecentCall answered(ByteString packed) {
+        return new RecentCall(number, version, id, subject, null, packed);
     }
 
     String key() {

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.balance.Decision;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.load.ServerLoad;
@@ -77,7 +78,7 @@ final class Balancing {
                         .forEach(shard -> edit.put(shard.ledBy(shard.intended().getFirst())));
             }
         });
-        return new Balance.Reply(writer.committed().balancing());
+        return new Balance.Reply(writer.committed().balancing(), Subject.BALANCER.versionIn(writer.committed()));
     }
 
     private boolean busy() {

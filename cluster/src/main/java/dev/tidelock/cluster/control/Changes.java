@@ -1,105 +1,102 @@
 package dev.tidelock.cluster.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.catalog.Catalog;
-import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.RecentCall;
-import dev.tidelock.cluster.control.Arrivals.Arrival;
+import dev.tidelock.cluster.catalog.Subject;
+import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets in operators' changes at the catalog's leader, for one term, so that no copy of a call undoes a later call.
+ * Lets in operators' changes at the catalog's leader, for one term, so that no copy of a call acts after a later call.
  *
- * <p>A call is saved before it acts. Its repeats get its refusal, or go on with its work unless a later call has the same
- * subject. A call that is not known, as none over HTTP is when its caller repeats it, must not be older than the last
- * for its subject.
+ * <p>A call is let in only if it names the present version of its {@link Subject}, and the edit that lets it in replaces that
+ * version. Calls about one subject then work in that order. A repeat gets the answer that was saved, or else goes on with the
+ * work, unless a later call has been let in.
  */
 public final class Changes {
     private static final int MESSAGE_LENGTH = 500;
 
-    /** So often a call is sent again in hope of a quicker way, when only its slow way leaves its order in doubt. */
-    private static final int MOST_TRIES = 6;
-
-    /** A time on the clock of one term's leader. */
-    public record Moment(long term, long nanos) {
-        public Moment earlier(long byNanos) {
-            return new Moment(term, nanos - byNanos);
-        }
-    }
+    /** Enough for the packed reply to a deploy with thousands of ports. The repeat of a larger one is worked out again. */
+    private static final int REPLY_BYTES = 8 << 10;
 
     /**
-     * One try of a call.
+     * A call on its way to the catalog's leader.
      *
-     * @param ageNanos how long ago it reached the cluster, not counting its way to the leader
-     * @param earliest when it did at the earliest, however long that way was
+     * @param id the same in all copies of the call, and in no other
      */
-    public record Copy(String id, long ageNanos, Moment earliest, int tries, ByteString request) {}
-
-    /** What a call changes, and the version of the catalog that last changed it. */
-    record Subject(String label, ToLongFunction<Catalog> stamp) {
-        static final Subject BALANCER = new Subject("the balancer", _ -> 0);
-
-        static Subject connector(String name) {
-            return new Subject(
-                    "the connector " + name, catalog -> catalog.deployments().stamp(name));
-        }
-
-        static Subject server(String id) {
-            return new Subject(
-                    "the server " + Ascii.truncate(id, MESSAGE_LENGTH, "..."),
-                    catalog -> catalog.servers().stamp(id));
+    public record Copy(String id, String ifVersion, ByteString request) {
+        public static Copy of(Method<?, ?> method, AdminCall call, ByteString request) {
+            // A request with neither an id nor a version may be meant anew each time.
+            String id = call.id().isEmpty() && call.ifVersion().isEmpty()
+                    ? UUID.randomUUID().toString()
+                    : call.id();
+            Hasher digest = Hashing.sha256().newHasher();
+            List.of(method.name(), id, call.ifVersion())
+                    .forEach(text -> digest.putInt(text.length()).putString(text, UTF_8));
+            request.asReadOnlyByteBufferList().forEach(digest::putBytes);
+            return new Copy(digest.hash().toString().substring(0, 16), call.ifVersion(), request);
         }
     }
 
+    /** The packed reply; or if the call named another version, null and the present one. */
+    public record Answer(@Nullable ByteString reply, String present) {}
+
     private final Consumer<Consumer<Edit>> writer;
-    private final LongUnaryOperator heardNanos;
-    private final long term = ThreadLocalRandom.current().nextLong();
-    private final Map<String, CompletableFuture<Object>> running = new ConcurrentHashMap<>();
 
-    /** It is used only within edits, which take turns. */
-    private @Nullable History history;
+    /** By subject, the end of the work of the last copy that was let in. */
+    private final Map<String, CompletableFuture<?>> lastTurns = new ConcurrentHashMap<>();
 
-    private record History(List<RecentCall> calls, Arrivals arrivals) {}
+    private final Map<String, CompletableFuture<ByteString>> running = new ConcurrentHashMap<>();
 
-    /** {@code writer} is {@link CatalogWriter#update}, and {@code heardNanos} is {@link CatalogView#heardNanos}. */
-    Changes(Consumer<Consumer<Edit>> writer, LongUnaryOperator heardNanos) {
+    /** By id, oldest first. It is used only within edits, which take turns. */
+    private @Nullable SequencedMap<String, RecentCall> recent;
+
+    /** {@code writer} is {@link CatalogWriter#update}. */
+    Changes(Consumer<Consumer<Edit>> writer) {
         this.writer = writer;
-        this.heardNanos = heardNanos;
     }
 
     /** The method by which copies of such a request travel. */
-    public static <R> Method<Copy, R> carrying(Method<?, R> method) {
-        return new Method<>(method.name(), Copy.class, method.reply());
+    public static Method<Copy, Answer> carrying(Method<?, ?> method) {
+        return new Method<>(method.name(), Copy.class, Answer.class);
     }
 
-    Moment now() {
-        return new Moment(term, System.nanoTime());
-    }
-
-    /** Copies that come together share one run, so that none is left waiting for its turn when the call has ended. */
-    Object answer(Copy copy, Subject subject, Supplier<?> work) {
-        var mine = new CompletableFuture<Object>();
-        CompletableFuture<Object> other = running.putIfAbsent(copy.id(), mine);
+    /**
+     * Gives the packed reply. Copies that come together share one run.
+     *
+     * @param atOnce what need not wait for earlier calls, since it ends what they wait for
+     * @throws StaleVersionException if the copy names another version
+     */
+    ByteString answer(Copy copy, Subject subject, Runnable atOnce, Supplier<?> work) {
+        var mine = new CompletableFuture<ByteString>();
+        CompletableFuture<ByteString> other = running.putIfAbsent(copy.id(), mine);
         if (other != null) {
             return Waiting.result(other);
         }
         try {
-            Object reply = run(copy, subject, work);
+            ByteString reply = run(new Admission(copy, subject, mine), atOnce, work);
             mine.complete(reply);
             return reply;
         } catch (RuntimeException | Error e) {
@@ -107,20 +104,23 @@ public final class Changes {
             throw e;
         } finally {
             running.remove(copy.id());
+            lastTurns.computeIfPresent(subject.label(), (_, last) -> last.isDone() ? null : last);
         }
     }
 
-    private Object run(Copy copy, Subject subject, Supplier<?> work) {
-        if (copy.earliest().term() != term) {
-            throw Waiting.unavailable("the catalog changed leader");
-        }
-        var admission = new Admission(copy, subject);
+    private ByteString run(Admission admission, Runnable atOnce, Supplier<?> work) {
         writer.accept(admission::decide);
         if (admission.objection != null) {
             throw admission.objection;
         }
+        if (admission.firstReply != null) {
+            return admission.firstReply;
+        }
+        ByteString reply;
         try {
-            return work.get();
+            atOnce.run();
+            Waiting.result(admission.earlierWork);
+            reply = Codec.pack(work.get());
         } catch (ClusterException e) {
             if (e.kind() == ClusterException.Kind.UNAVAILABLE) {
                 throw e;
@@ -130,92 +130,104 @@ public final class Changes {
                         ClusterException.Kind.UNCERTAIN,
                         "an earlier try may have taken effect; this one found: " + e.getMessage());
             }
-            writer.accept(edit -> saveRefusal(edit, copy.id(), e));
+            var refusal = new RecentCall.Refusal(
+                    e.kind(), Ascii.truncate(String.valueOf(e.getMessage()), MESSAGE_LENGTH, "..."));
+            save(admission.copy.id(), call -> call.refused(refusal));
             throw e;
         }
+        if (reply.size() <= REPLY_BYTES) {
+            save(admission.copy.id(), call -> call.answered(reply));
+        }
+        return reply;
     }
 
-    private void saveRefusal(Edit edit, String id, ClusterException cause) {
-        var refusal = new RecentCall.Refusal(
-                cause.kind(), Ascii.truncate(String.valueOf(cause.getMessage()), MESSAGE_LENGTH, "..."));
-        history(edit).calls().replaceAll(call -> {
-            if (!call.id().equals(id)) {
-                return call;
+    private void save(String id, UnaryOperator<RecentCall> ending) {
+        writer.accept(edit -> {
+            RecentCall ended = recent(edit).computeIfPresent(id, (_, call) -> ending.apply(call));
+            if (ended != null) {
+                edit.put(ended);
             }
-            edit.put(call.refused(refusal));
-            return call.refused(refusal);
         });
     }
 
-    private History history(Edit edit) {
-        if (history == null) {
-            List<RecentCall> inherited = RecentCall.in(edit.base());
-            history = new History(new ArrayList<>(inherited), new Arrivals(inherited, heardNanos));
+    private SequencedMap<String, RecentCall> recent(Edit edit) {
+        if (recent == null) {
+            recent = new LinkedHashMap<>();
+            for (RecentCall call : RecentCall.in(edit.base())) {
+                recent.putLast(call.id(), call);
+            }
         }
-        return history;
+        return recent;
     }
 
     /** Whether one copy may act. An objection is told only once what it rests on has committed. */
     private final class Admission {
-        private final String id;
+        private final Copy copy;
         private final Subject subject;
-        private final Arrival arrival;
-        private final Arrival earliest;
-        private final boolean lastTry;
+        private final CompletableFuture<?> ended;
+        private CompletableFuture<?> earlierWork = CompletableFuture.completedFuture(null);
         private @Nullable ClusterException objection;
+        private @Nullable ByteString firstReply;
         private boolean mayHaveActed;
 
-        Admission(Copy copy, Subject subject) {
+        Admission(Copy copy, Subject subject, CompletableFuture<?> ended) {
+            this.copy = copy;
             this.subject = subject;
-            id = copy.id();
-            arrival = Arrival.of(System.nanoTime() - copy.ageNanos(), copy.request());
-            earliest = new Arrival(copy.earliest().nanos(), arrival.request());
-            lastTry = copy.tries() >= MOST_TRIES;
+            this.ended = ended;
         }
 
         void decide(Edit edit) {
-            if (edit.base().version() == 0) {
+            Catalog catalog = edit.base();
+            if (catalog.version() == 0) {
                 throw Waiting.unavailable("the cluster is still being founded");
             }
-            List<RecentCall> calls = history(edit).calls();
-            List<RecentCall> rivals = calls.stream()
-                    .filter(call -> call.subject().equals(subject.label()))
-                    .toList();
-            RecentCall known = rivals.stream()
-                    .filter(call -> call.id().equals(id))
-                    .findAny()
-                    .orElse(null);
-            if (known == null && !history(edit).arrivals().hasLater(subject.label(), earliest)) {
-                begin(edit, calls);
-            } else if (known == null && !lastTry && !history(edit).arrivals().hasLater(subject.label(), arrival)) {
-                objection = Waiting.unavailable("the call was too slow on its way to show that it is the latest");
-            } else if (known == null) {
-                objection = overtaken("it was held up, and did nothing");
+            String present = subject.versionIn(catalog);
+            RecentCall known = recent(edit).get(copy.id());
+            if (known != null) {
+                decideRepeat(known, catalog, present);
+            } else if (copy.ifVersion().isEmpty()
+                    ? subject.existsIn(catalog)
+                    : !copy.ifVersion().equals(present)) {
+                objection = new StaleVersionException(subject.label(), copy.ifVersion(), present);
+            } else {
+                begin(edit);
+                takeTurn();
+            }
+        }
+
+        private void decideRepeat(RecentCall known, Catalog catalog, String present) {
+            if (known.reply() != null) {
+                firstReply = known.reply();
             } else if (known.refusal() != null) {
                 objection = new ClusterException(
                         known.refusal().kind(), known.refusal().message());
-            } else if (!known.equals(rivals.getLast())) {
-                objection = overtaken("it may have taken effect before that");
+            } else if (present.equals(known.id())) {
+                mayHaveActed = subject.stamp().applyAsLong(catalog) > known.version();
+                takeTurn();
             } else {
-                mayHaveActed = subject.stamp().applyAsLong(edit.base()) > known.version();
+                objection = new ClusterException(
+                        ClusterException.Kind.UNCERTAIN,
+                        "a later call about " + subject.label()
+                                + " has overtaken this one; it may have taken effect before that");
             }
         }
 
-        private void begin(Edit edit, List<RecentCall> calls) {
-            long number = calls.isEmpty() ? 0 : calls.getLast().number() + 1;
-            var call = new RecentCall(number, edit.version(), id, subject.label(), null);
+        private void begin(Edit edit) {
+            SequencedMap<String, RecentCall> calls = recent(edit);
+            long number = calls.isEmpty() ? 0 : calls.lastEntry().getValue().number() + 1;
+            var call = new RecentCall(number, edit.version(), copy.id(), subject.label(), null, null);
             edit.put(call);
-            calls.add(call);
+            edit.setVersion(subject, call.id());
+            calls.putLast(call.id(), call);
             if (calls.size() > RecentCall.KEPT) {
-                calls.removeFirst();
+                calls.pollFirstEntry();
             }
-            history(edit).arrivals().add(subject.label(), arrival);
         }
 
-        private ClusterException overtaken(String fate) {
-            return new ClusterException(
-                    ClusterException.Kind.UNCERTAIN,
-                    "a later call about " + subject.label() + " has overtaken this one; " + fate);
+        private void takeTurn() {
+            earlierWork = lastTurns.getOrDefault(subject.label(), earlierWork);
+            lastTurns.put(
+                    subject.label(), CompletableFuture.allOf(earlierWork, ended).exceptionally(_ -> null));
         }
     }
 }

@@ -1,10 +1,10 @@
 package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
@@ -17,7 +17,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.control.Changes.Subject;
+import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -71,8 +72,6 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Top, Top.Reply> TOP = new Method<>("top", Top.class, Top.Reply.class);
     public static final Method<Balance, Balance.Reply> BALANCE =
             new Method<>("balancer", Balance.class, Balance.Reply.class);
-
-    public static final Method<Boolean, Changes.Moment> NOW = new Method<>("now", Boolean.class, Changes.Moment.class);
 
     /** Asks for the catalog after a version. The answer waits for a commit, which a former leader cannot make. */
     static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
@@ -123,21 +122,18 @@ public final class Controller implements Copy.CatalogDuty {
             term.reconciliation().hear(beat, () -> term.roster().hear(beat));
             return term.roster().hear(beat);
         });
-        serveChange(
-                DEPLOY,
-                checked -> Subject.connector(checked.request().name()),
-                (term, checked, _) -> Commons.OF_PROCESS.work(
-                        // The trial start holds all its compiled expressions.
-                        Footprint.toPlan(checked.request().connector())
-                                + ConnectorCheck.validate(checked.request().connector()),
-                        () -> term.deployer().deploy(checked.request(), checked.digest())));
+        serve(
+                Changes.carrying(DEPLOY),
+                (term, copy) -> deploys.run(copy.request().size(), () -> told(() -> deploy(term, copy))));
         serveChange(
                 UNDEPLOY,
                 request -> Subject.connector(request.name()),
-                (term, request, id) -> term.deployer().undeploy(request, AdminCall.series(id)));
+                (term, request) -> term.deployer().abandonIfForced(request),
+                (term, request, id) -> term.deployer().undeploy(request, id));
         serveChange(
                 DRAIN,
                 request -> Subject.server(request.server()),
+                (term, request) -> term.departures().undoIfAsked(request),
                 (term, request, _) -> term.departures().drain(request));
         serveChange(
                 REMOVE,
@@ -151,7 +147,7 @@ public final class Controller implements Copy.CatalogDuty {
             term.writer().confirm();
             return view.deltaSince(version);
         });
-        serve(NOW, (term, _) -> term.changes().now());
+
         serve(TOP, (term, _) -> term.balancing().top());
         serveChange(
                 BALANCE,
@@ -178,34 +174,65 @@ public final class Controller implements Copy.CatalogDuty {
         });
     }
 
-    /** A request without a subject only asks. */
     private <Q, R> void serveChange(
             Method<Q, R> method, Function<Q, @Nullable Subject> subjects, Change<Q, R> handler) {
-        BiFunction<Term, Changes.Copy, R> change = (term, copy) -> {
-            Q request = Codec.read(copy.request(), method.request());
-            Subject subject = subjects.apply(request);
-            Supplier<R> work = () -> answer(method, () -> handler.make(term, request, copy.id()));
-            return subject == null
-                    ? work.get()
-                    : method.reply().cast(term.changes().answer(copy, subject, work));
-        };
-        serve(Changes.carrying(method), method.equals(DEPLOY) ? inWorkroom(change) : change);
+        serveChange(method, subjects, (_, _) -> {}, handler);
     }
 
-    private <R> BiFunction<Term, Changes.Copy, R> inWorkroom(BiFunction<Term, Changes.Copy, R> change) {
-        return (term, copy) -> {
-            long arrivedNanos = System.nanoTime() - copy.ageNanos();
-            return deploys.run(
-                    copy.request().size(),
-                    () -> change.apply(
-                            term,
-                            new Changes.Copy(
-                                    copy.id(),
-                                    System.nanoTime() - arrivedNanos,
-                                    copy.earliest(),
-                                    copy.tries(),
-                                    copy.request())));
-        };
+    /** For a change to what exists. A request without a subject only asks. See {@link Changes#answer} for {@code atOnce}. */
+    private <Q, R> void serveChange(
+            Method<Q, R> method,
+            Function<Q, @Nullable Subject> subjects,
+            BiConsumer<Term, Q> atOnce,
+            Change<Q, R> handler) {
+        serve(
+                Changes.carrying(method),
+                (term, copy) -> told(() -> {
+                    Q request = Codec.read(copy.request(), method.request());
+                    Subject subject = subjects.apply(request);
+                    Supplier<R> work = () -> answer(method, () -> handler.make(term, request, copy.id()));
+                    if (subject == null) {
+                        return Codec.pack(work.get());
+                    }
+                    if (!subject.existsIn(term.writer().committed())) {
+                        term.writer().confirm();
+                        subject.require().accept(term.writer().committed());
+                    }
+                    return term.changes().answer(copy, subject, () -> atOnce.accept(term, request), work);
+                }));
+    }
+
+    /** A deploy that names no version can make a new connector, or be compared with one that runs. */
+    private static ByteString deploy(Term term, Changes.Copy copy) {
+        Checked checked = Codec.read(copy.request(), Checked.class);
+        Deploy request = checked.request();
+        Function<Supplier<Deploy.Reply>, Deploy.Reply> withRoom = work -> answer(
+                DEPLOY,
+                () -> Commons.OF_PROCESS.work(
+                        // The trial start holds all its compiled expressions.
+                        Footprint.toPlan(request.connector()) + ConnectorCheck.validate(request.connector()), work));
+        try {
+            return term.changes()
+                    .answer(
+                            copy,
+                            Subject.connector(request.name()),
+                            () -> {},
+                            () -> withRoom.apply(() -> term.deployer().deploy(request, checked.digest())));
+        } catch (StaleVersionException stale) {
+            if (!copy.ifVersion().isEmpty()) {
+                throw stale;
+            }
+            return Codec.pack(withRoom.apply(
+                    () -> term.deployer().compare(request, checked.digest()).orElseThrow(() -> stale)));
+        }
+    }
+
+    private static Changes.Answer told(Supplier<ByteString> change) {
+        try {
+            return new Changes.Answer(change.get(), "");
+        } catch (StaleVersionException stale) {
+            return new Changes.Answer(null, stale.present());
+        }
     }
 
     /** Handlers run on the term's threads, so that its end interrupts them and their callers move on. */
@@ -266,7 +293,7 @@ public final class Controller implements Copy.CatalogDuty {
         CompletableFuture<Void> reconciled = new CompletableFuture<>();
         current = new Term(
                 writer,
-                new Changes(writer::update, view::heardNanos),
+                new Changes(writer::update),
                 reconciliation,
                 reconciled,
                 roster,

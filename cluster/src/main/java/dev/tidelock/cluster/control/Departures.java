@@ -35,12 +35,7 @@ final class Departures {
             throw refuse("server " + server + " was removed; to add it again, start it with an empty data folder");
         }
         if (request.undo()) {
-            writer.update(edit -> {
-                Enrolment enrolment = edit.base().requireServer(server);
-                if (enrolment.state() == Enrolment.State.DRAINING) {
-                    edit.put(enrolment.in(Enrolment.State.ACTIVE));
-                }
-            });
+            undoIfAsked(request);
             return new Membership.Reply(
                     server,
                     "server " + server + " takes copies again"
@@ -49,6 +44,16 @@ final class Departures {
         empty(server);
         return new Membership.Reply(
                 server, "server " + server + " holds no copies, and gets none until this is undone");
+    }
+
+    /** That also ends the wait of the call which began the drain. */
+    void undoIfAsked(Membership.Drain request) {
+        writer.update(edit -> {
+            Enrolment enrolment = edit.base().requireServer(request.server());
+            if (request.undo() && enrolment.state() == Enrolment.State.DRAINING) {
+                edit.put(enrolment.in(Enrolment.State.ACTIVE));
+            }
+        });
     }
 
     Membership.Reply remove(Membership.Remove request) {

@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.control;
 
 import com.google.common.util.concurrent.Striped;
-import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Port;
@@ -11,6 +10,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
@@ -20,6 +20,7 @@ import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
@@ -66,44 +67,59 @@ final class Deployer {
     }
 
     Deploy.Reply deploy(Deploy request, String digest) {
-        String name = request.name();
-        return whenSettled(name, () -> {
-            Deployment running = writer.committed().deployed(name);
-            if (running != null && running.layout().digest().equals(digest) && !isLost(running.layout())) {
-                return reply(request, running.layout(), false, true, List.of());
+        return whenSettled(request.name(), () -> deploySettled(request, digest));
+    }
+
+    /** Answers a deploy that would change nothing: the same again, or a change that is not confirmed. Empty for any other. */
+    Optional<Deploy.Reply> compare(Deploy request, String digest) {
+        return whenSettled(request.name(), () -> {
+            Deployment running = writer.committed().deployed(request.name());
+            if (running != null && isSame(running.layout(), digest)) {
+                // Its caller now counts on this connector, so an earlier call that is still on its way must not act.
+                writer.update(
+                        edit -> edit.setVersion(Subject.connector(request.name()), Long.toString(edit.version())));
+            } else if (running == null || request.confirm()) {
+                return Optional.empty();
             }
-            // Only rules can cut a region, and so give its other nodes a choice of sites.
-            Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
-            var recipe = new Recipe(name, request.connector(), request.placement(), digest, remoteSites);
-            List<String> difference = new ArrayList<>();
-            if (running != null) {
-                Placed unsaved = place(new Edit(writer.committed()), recipe);
-                difference.addAll(difference(request, running.layout(), unsaved));
-                if (!request.confirm()) {
-                    return reply(request, unsaved.layout(), true, false, difference);
-                }
-            }
-            writer.update(edit -> {
-                Layout layout = place(edit, recipe).layout();
-                Deployment before = edit.base().deployments().get(name);
-                edit.put(
-                        running == null
-                                ? new Deployment(
-                                        name, Stage.INSTALLING, layout, before == null ? null : before.layout())
-                                : new Deployment(name, Stage.FREEZING, running.layout(), layout));
-            });
-            rollouts.finish(name);
-            Layout layout = writer.committed().requireDeployed(name).layout();
-            LOG.info("Deployed {} on shards {}", name, layout.shards());
-            return reply(request, layout, true, true, difference);
+            return Optional.of(deploySettled(request, digest));
         });
     }
 
-    /** @param series see {@link AdminCall#series} */
-    Undeploy.Reply undeploy(Undeploy request, String series) {
+    private Deploy.Reply deploySettled(Deploy request, String digest) {
+        String name = request.name();
+        Deployment running = writer.committed().deployed(name);
+        if (running != null && isSame(running.layout(), digest)) {
+            return reply(request, running.layout(), false, true, List.of());
+        }
+        // Only rules can cut a region, and so give its other nodes a choice of sites.
+        Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
+        var recipe = new Recipe(name, request.connector(), request.placement(), digest, remoteSites);
+        List<String> difference = new ArrayList<>();
+        if (running != null) {
+            Placed unsaved = place(new Edit(writer.committed()), recipe);
+            difference.addAll(difference(request, running.layout(), unsaved));
+            if (!request.confirm()) {
+                return reply(request, unsaved.layout(), true, false, difference);
+            }
+        }
+        writer.update(edit -> {
+            Layout layout = place(edit, recipe).layout();
+            Deployment before = edit.base().deployments().get(name);
+            edit.put(
+                    running == null
+                            ? new Deployment(name, Stage.INSTALLING, layout, before == null ? null : before.layout())
+                            : new Deployment(name, Stage.FREEZING, running.layout(), layout));
+        });
+        rollouts.finish(name);
+        Layout layout = writer.committed().requireDeployed(name).layout();
+        LOG.info("Deployed {} on shards {}", name, layout.shards());
+        return reply(request, layout, true, true, difference);
+    }
+
+    /** An install that cannot end would otherwise hold the name for ever. */
+    void abandonIfForced(Undeploy request) {
         String name = request.name();
         if (request.force()) {
-            // An install that cannot end would otherwise hold the name for ever.
             writer.update(edit -> {
                 Deployment stuck = edit.base().deployments().get(name);
                 Layout coming = stuck == null ? null : stuck.coming();
@@ -114,11 +130,16 @@ final class Deployer {
                 }
             });
         }
+    }
+
+    Undeploy.Reply undeploy(Undeploy request, String callId) {
+        String name = request.name();
+        abandonIfForced(request);
         return whenSettled(name, () -> {
             // A repeat, after a lost answer, finds it stopped.
             Deployment known = writer.committed().deployments().get(name);
             if (known != null && known.stage() == Stage.STOPPED) {
-                return new Undeploy.Reply(name, request.force() ? tellDropped(known, series) : 0);
+                return new Undeploy.Reply(name, request.force() ? tellDropped(known, callId) : 0);
             }
             Deployment running = writer.committed().requireDeployed(name);
             List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
@@ -137,23 +158,24 @@ final class Deployer {
                     tellDropped(
                             Objects.requireNonNull(
                                     writer.committed().deployments().get(name)),
-                            series));
+                            callId));
         });
     }
 
     /** The count is news to the first call that is answered after the loss, and to its repeats. Others dropped nothing. */
-    private long tellDropped(Deployment stopped, String series) {
+    private long tellDropped(Deployment stopped, String callId) {
         if (stopped.toldTo() != null) {
-            return stopped.toldTo().equals(series) ? stopped.dropped() : 0;
+            return stopped.toldTo().equals(callId) ? stopped.dropped() : 0;
         }
         if (stopped.dropped() > 0) {
-            writer.update(edit -> edit.put(stopped.withToldTo(series)));
+            writer.update(edit -> edit.put(stopped.withToldTo(callId)));
         }
         return stopped.dropped();
     }
 
-    private boolean isLost(Layout layout) {
-        return !writer.hasDefinition(layout.id());
+    /** A deploy puts back a definition that was lost. */
+    private boolean isSame(Layout running, String digest) {
+        return running.digest().equals(digest) && writer.hasDefinition(running.id());
     }
 
     /** Deploys a running connector again, to gather it on a server and keep it there. The caller holds its lock. */
@@ -233,13 +255,21 @@ final class Deployer {
         return lines;
     }
 
-    private static Deploy.Reply reply(
+    private Deploy.Reply reply(
             Deploy request, Layout layout, boolean changed, boolean applied, List<String> difference) {
         List<Port> ports = request.connector().ports().stream()
                 .map(port -> Port.of(port.name(), port.operation()))
                 .toList();
         Layout.Size size = layout.size();
         return new Deploy.Reply(
-                request.name(), changed, applied, difference, ports, size.channels(), size.regions(), size.fragments());
+                request.name(),
+                changed,
+                applied,
+                difference,
+                ports,
+                size.channels(),
+                size.regions(),
+                size.fragments(),
+                Subject.connector(request.name()).versionIn(writer.committed()));
     }
 }

@@ -8,7 +8,6 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Calls to whichever server leads a shard, repeated through its failovers. So every such method must be idempotent. */
 public final class LeaderCalls {
@@ -25,11 +24,7 @@ public final class LeaderCalls {
 
     /** Gives up when the patience is spent, or sooner if the shard goes without a leader for several seconds. */
     public <Q, R> R call(int shard, Method<Q, R> method, Q request, Duration patience) {
-        return callAfresh(shard, method, () -> request, patience);
-    }
 
-    /** As {@link #call}, with a request that is made for each try. */
-    public <Q, R> R callAfresh(int shard, Method<Q, R> method, Supplier<Q> request, Duration patience) {
         Deadline deadline = Deadline.after(patience);
         Deadline grace = Deadline.after(LEADERLESS_FOR);
         ClusterException failure = silent(shard);
@@ -37,7 +32,7 @@ public final class LeaderCalls {
             CompletableFuture<?> news = leaders.news(shard);
             String leader = leaders.leader(shard);
             if (leader != null) {
-                CompletableFuture<R> reply = calls.start(leader, method, request.get(), deadline.left());
+                CompletableFuture<R> reply = calls.start(leader, method, request, deadline.left());
                 try {
                     if (awaitWhileLeading(reply, shard, leader, grace)) {
                         return Waiting.result(reply);

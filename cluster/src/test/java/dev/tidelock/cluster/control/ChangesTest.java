@@ -1,183 +1,159 @@
 package dev.tidelock.cluster.control;
 
-import static java.util.concurrent.TimeUnit.HOURS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.RecentCall;
-import dev.tidelock.cluster.control.Arrivals.Arrival;
+import dev.tidelock.cluster.catalog.Subject;
+import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ChangesTest {
+    private record Call(Subject subject, Changes.Copy copy) {}
+
     private Catalog catalog = Catalogs.crowd(2);
-    private final Map<Long, Long> heardNanos = new HashMap<>();
-    private Changes changes = new Changes(this::update, heardNanos::get);
+    private Changes changes = new Changes(this::update);
+    private int acts;
 
     @Test
-    void aRepeatGoesOnUntilALaterCallHasTheSameSubject() {
-        assertThat(answer("first", "s0", this::act)).isEqualTo("acted");
-        answer("elsewhere", "s1", this::act);
-        failOver();
-        assertThat(answer("first", "s0", this::act)).isEqualTo("acted");
-
-        answer("second", "s0", this::act);
+    void aRepeatGetsItsFirstAnswerWhateverCameLater() {
+        Call first = call("first", "s0");
+        assertThat(answer(first, this::act)).isEqualTo("act 1");
+        assertThat(answer(call("second", "s0"), this::act)).isEqualTo("act 2");
         failOver();
 
-        assertThat(answer("first", "s0", this::act)).isEqualTo("UNCERTAIN");
+        assertThat(answer(first, this::act)).isEqualTo("act 1");
+        assertThat(acts).isEqualTo(2);
+    }
+
+    @Test
+    void anUnfinishedCallGoesOnUntilALaterOneHasTheSameSubject() {
+        Call first = call("first", "s0");
+        Call overtaken = call("overtaken", "s1");
+        answer(first, this::loseLead);
+        answer(overtaken, this::loseLead);
+        failOver();
+        answer(call("later", "s1"), this::act);
+
+        assertThat(answer(first, this::act)).isEqualTo("act 2");
+        assertThat(answer(overtaken, this::act)).isEqualTo("UNCERTAIN");
     }
 
     @Test
     void aCallThatWasRefusedStaysRefused() {
-        assertThat(answer("first", "s0", this::refuse)).isEqualTo("REFUSED");
-        assertThat(answer("first", "s0", this::act)).isEqualTo("REFUSED");
+        Call first = call("first", "s0");
+        assertThat(answer(first, this::refuse)).isEqualTo("REFUSED");
+
+        assertThat(answer(first, this::act)).isEqualTo("REFUSED");
         failOver();
-
-        assertThat(answer("first", "s0", this::act)).isEqualTo("REFUSED");
-        assertThat(answer("second", "s0", this::act)).isEqualTo("acted");
+        assertThat(answer(first, this::act)).isEqualTo("REFUSED");
+        assertThat(answer(call("second", "s0"), this::act)).isEqualTo("act 1");
     }
 
     @Test
-    void anUnknownCallThatIsOlderThanTheLastDoesNothing() {
-        answer("repeat", "s0", this::act);
+    void aHeldCallDoesNothingAfterAnotherAboutItsSubject() {
+        Call held = call("held", "s0");
+        Call elsewhere = call("elsewhere", "s1");
+        answer(call("later", "s0"), this::act);
 
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNCERTAIN");
-        assertThat(answer("held elsewhere", Duration.ofHours(1), "s1", this::act))
-                .isEqualTo("acted");
+        assertThat(answer(held, this::act)).isEqualTo("stale");
+        assertThat(answer(elsewhere, this::act)).isEqualTo("act 2");
         failOver();
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNCERTAIN");
+        assertThat(answer(held, this::act)).isEqualTo("stale");
     }
 
     @Test
-    void aCallThatWasHeldOnlyBrieflyStaysOutAfterAFailover() {
-        long heldNanos = System.nanoTime() - SECONDS.toNanos(1);
-        answer("repeat", "s0", this::act);
-        failOver();
-
-        assertThat(answer("held", since(heldNanos), "s0", this::act)).isEqualTo("UNCERTAIN");
-    }
-
-    @Test
-    void aCallThatWasHeldOnItsWayToTheLeaderDoesNothing() {
-        Changes.Moment sent = changes.now().earlier(SECONDS.toNanos(1));
-        answer("repeat", "s0", this::act);
-
-        assertThat(answer(new Changes.Copy("held", 0, sent, 1, ByteString.EMPTY), "s0", this::act))
-                .isEqualTo("UNAVAILABLE");
-        assertThat(answer(new Changes.Copy("held", 0, sent, 99, ByteString.EMPTY), "s0", this::act))
-                .isEqualTo("UNCERTAIN");
-    }
-
-    @Test
-    void aCallThatCameAfterTheLastOutlastsALongElection() {
-        answer("first", "s0", this::act);
-        heardNanos.replaceAll((_, nanos) -> nanos - HOURS.toNanos(2));
-        failOver();
-
-        assertThat(answer("second", Duration.ofHours(1), "s0", this::act)).isEqualTo("acted");
-    }
-
-    @Test
-    void aHeldCallStaysOutWhenTheCatalogHasForgottenItsRival() {
-        for (int call = 0; call <= RecentCall.KEPT; call++) {
-            answer("call " + call, call == 0 ? "s0" : "s1", this::act);
+    void norDoesARepeatThatTheCatalogHasForgotten() {
+        Call first = call("first", "s0");
+        answer(first, this::act);
+        for (int more = 0; more < 2 * RecentCall.KEPT; more++) {
+            answer(call("", "s1"), this::act);
         }
         failOver();
 
-        assertThat(answer("held", Duration.ofHours(1), "s0", this::act)).isEqualTo("UNCERTAIN");
+        assertThat(RecentCall.in(catalog)).hasSize(RecentCall.KEPT);
+        assertThat(answer(first, this::act)).isEqualTo("stale");
+        assertThat(acts).isEqualTo(1 + 2 * RecentCall.KEPT);
     }
 
     @Test
-    void onlyCallsThatAskTheSameMayActOutOfOrder() {
-        var arrivals = new Arrivals(List.of(), _ -> 0);
-        ByteString deploy = ByteString.copyFromUtf8("deploy");
-        ByteString undeploy = ByteString.copyFromUtf8("undeploy");
-        arrivals.add("c", Arrival.of(MILLISECONDS.toNanos(200), deploy));
+    void callsWorkInTheOrderInWhichTheyWereLetIn() {
+        var letIn = new CompletableFuture<Boolean>();
+        var second = new CompletableFuture<ByteString>();
+        String first = answer(call("first", "s0"), () -> {
+            Call next = call("second", "s0");
+            Thread.startVirtualThread(() -> second.complete(
+                    changes.answer(next.copy(), next.subject(), () -> letIn.complete(true), this::act)));
+            letIn.join();
+            assertThat(Waiting.done(second, Duration.ofMillis(200))).isFalse();
+            return act();
+        });
 
-        assertThat(arrivals.hasLater("c", Arrival.of(0, deploy))).isFalse();
-        assertThat(arrivals.hasLater("c", Arrival.of(0, undeploy))).isTrue();
-        arrivals.add("c", Arrival.of(MILLISECONDS.toNanos(300), undeploy));
-        assertThat(arrivals.hasLater("c", Arrival.of(0, undeploy))).isTrue();
+        assertThat(first).isEqualTo("act 1");
+        assertThat(Codec.unpack(second.join(), String.class)).isEqualTo("act 2");
     }
 
     @Test
     void aRefusalAfterATryThatChangedTheSubjectIsUnknown() {
-        Supplier<String> lost = () -> {
-            throw Waiting.unavailable("the catalog changed leader");
-        };
-        answer("idle", "s1", lost);
-        answer("active", "s0", () -> {
+        Call idle = call("idle", "s1");
+        Call active = call("active", "s0");
+        answer(idle, this::loseLead);
+        answer(active, () -> {
             update(edit -> edit.put(
                     new Enrolment(new Server("s0", "a", "m", "", "", "", 0.1), Enrolment.State.REMOVED, "0.2.0")));
-            return lost.get();
+            return loseLead();
         });
         failOver();
 
-        assertThat(answer("active", "s0", this::refuse)).isEqualTo("UNCERTAIN");
-        assertThat(answer("idle", "s1", this::refuse)).isEqualTo("REFUSED");
+        assertThat(answer(active, this::refuse)).isEqualTo("UNCERTAIN");
+        assertThat(answer(idle, this::refuse)).isEqualTo("REFUSED");
     }
 
-    @Test
-    void theCatalogKeepsOnlyTheLatestCalls() {
-        for (int call = 0; call < 2 * RecentCall.KEPT; call++) {
-            answer("call " + call, "s0", this::act);
-        }
-
-        assertThat(RecentCall.in(catalog))
-                .hasSize(RecentCall.KEPT)
-                .first()
-                .matches(call -> call.number() == RecentCall.KEPT);
+    /** One that is meant for the server as it is now. */
+    private Call call(String id, String server) {
+        Subject subject = Subject.server(server);
+        var call = new AdminCall(id, subject.versionIn(catalog));
+        return new Call(subject, Changes.Copy.of(Controller.DRAIN, call, ByteString.copyFromUtf8(server)));
     }
 
-    private Object answer(String id, String server, Supplier<String> work) {
-        return answer(id, Duration.ZERO, server, work);
-    }
-
-    private Object answer(String id, Duration age, String server, Supplier<String> work) {
-        long nanos = age.toNanos();
-        return answer(new Changes.Copy(id, nanos, changes.now().earlier(nanos), 1, ByteString.EMPTY), server, work);
-    }
-
-    private Object answer(Changes.Copy copy, String server, Supplier<String> work) {
+    private String answer(Call call, Supplier<String> work) {
         try {
-            return changes.answer(copy, Changes.Subject.server(server), work);
+            return Codec.unpack(changes.answer(call.copy(), call.subject(), () -> {}, work), String.class);
         } catch (ClusterException e) {
-            return e.kind().name();
+            return e instanceof StaleVersionException ? "stale" : e.kind().name();
         }
-    }
-
-    private static Duration since(long nanos) {
-        return Duration.ofNanos(System.nanoTime() - nanos);
     }
 
     private String act() {
-        return "acted";
+        return "act " + ++acts;
     }
 
     private String refuse() {
         throw new ClusterException(ClusterException.Kind.REFUSED, "no");
     }
 
-    private void failOver() {
-        changes = new Changes(this::update, heardNanos::get);
+    private String loseLead() {
+        throw Waiting.unavailable("the catalog changed leader");
     }
 
-    private void update(Consumer<Edit> change) {
+    private void failOver() {
+        changes = new Changes(this::update);
+    }
+
+    private synchronized void update(Consumer<Edit> change) {
         catalog = Catalogs.edited(catalog, change);
-        heardNanos.putIfAbsent(catalog.version(), System.nanoTime());
     }
 }

@@ -20,7 +20,6 @@ import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.security.Grants;
 import dev.tidelock.server.security.Pass;
 import java.util.Map;
@@ -56,8 +55,15 @@ public final class AdminApi implements AutoCloseable {
             this(type, (request, grants, _) -> question.apply(request, grants));
         }
 
-        ByteString call(ByteString json, Grants grants, ClusterAdmin admin) {
-            return Json.write(body.answer(AdminJson.read(json, type), grants, admin));
+        ByteString call(ByteString json, AdminCall sent, Grants grants, ClusterAdmin admin) {
+            var fields = new AdminJson.CallFields(type, sent);
+            T request = AdminJson.read(json, type, fields);
+            AdminCall call = fields.call();
+            if (Math.max(call.id().length(), call.ifVersion().length()) > ID_LENGTH) {
+                throw Failure.BAD_REQUEST.because(
+                        "a call's id and ifVersion have at most " + ID_LENGTH + " characters");
+            }
+            return Json.write(body.answer(request, grants, admin.during(call)));
         }
     }
 
@@ -86,19 +92,15 @@ public final class AdminApi implements AutoCloseable {
         return methods.keySet();
     }
 
-    /** {@code id} is the same in each repeat of one call, or empty if the caller gives none. */
-    public CompletableFuture<ByteString> call(String name, ByteString json, Pass pass, String id, Receipt receipt) {
+    /** {@code sent} is what came beside the JSON, whose own {@code id} and {@code ifVersion} go before it. */
+    public CompletableFuture<ByteString> call(String name, ByteString json, Pass pass, AdminCall sent) {
         return offThread(() -> {
-            if (id.length() > ID_LENGTH) {
-                throw Failure.BAD_REQUEST.because("a call's id has at most " + ID_LENGTH + " characters");
-            }
-            var call = AdminCall.of(id, receipt.arrivedNanos());
             Method<?> method = methods.get(name);
             if (method == null) {
                 throw Failure.NOT_FOUND.because(
                         "there is no such method" + NearNames.suggest(name, methods().stream()));
             }
-            Supplier<ByteString> work = () -> method.call(json, pass.grants(), cluster.during(call));
+            Supplier<ByteString> work = () -> method.call(json, sent, pass.grants(), cluster);
             if (method.type() == Deploy.class) {
                 return deploys.run(json.size(), () -> {
                     long bytes = AdminJson.heapBytes(json);

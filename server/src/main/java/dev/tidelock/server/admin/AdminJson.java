@@ -9,10 +9,13 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.NearNames;
@@ -72,9 +75,56 @@ public final class AdminJson {
         return bytes;
     }
 
+    /** Takes {@code id} and {@code ifVersion}, which stand beside a request's own fields. */
+    static final class CallFields extends DeserializationProblemHandler {
+        private final Class<?> request;
+        private AdminCall call;
+
+        /** {@code sent} holds for what the JSON does not say. */
+        CallFields(Class<?> request, AdminCall sent) {
+            this.request = request;
+            call = sent;
+        }
+
+        AdminCall call() {
+            return call;
+        }
+
+        @Override
+        public boolean handleUnknownProperty(
+                DeserializationContext context,
+                JsonParser parser,
+                JsonDeserializer<?> reader,
+                Object owner,
+                String name)
+                throws IOException {
+            boolean isId = name.equals("id");
+            if (!(request.equals(owner) || request.isInstance(owner)) || !(isId || name.equals("ifVersion"))) {
+                return false;
+            }
+            if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+                if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+                    throw JsonMappingException.from(parser, "'" + name + "' must be a string");
+                }
+                call = isId
+                        ? new AdminCall(parser.getText(), call.ifVersion())
+                        : new AdminCall(call.id(), parser.getText());
+            }
+            return true;
+        }
+    }
+
     public static <T extends Record> T read(ByteString json, Class<T> type) {
+        return read(json, type, STRICT.reader());
+    }
+
+    static <T extends Record> T read(ByteString json, Class<T> type, CallFields fields) {
+        return read(json, type, STRICT.reader().withHandler(fields));
+    }
+
+    private static <T extends Record> T read(ByteString json, Class<T> type, ObjectReader reader) {
         try (JsonParser parser = PARSERS.of(json.isEmpty() ? EMPTY_OBJECT : json)) {
-            T request = STRICT.readerFor(type).readValue(parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION));
+            T request = reader.forType(type).readValue(parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION));
             requireFields(request);
             return request;
         } catch (UnrecognizedPropertyException e) {

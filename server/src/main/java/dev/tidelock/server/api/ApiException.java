@@ -1,7 +1,10 @@
 package dev.tidelock.server.api;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.StaleVersionException;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,7 +16,11 @@ public final class ApiException extends RuntimeException {
     private final Failure failure;
 
     public ApiException(Failure failure, String message) {
-        super(message, null, false, false);
+        this(failure, message, null);
+    }
+
+    private ApiException(Failure failure, String message, @Nullable Throwable cause) {
+        super(message, cause, false, false);
         this.failure = failure;
     }
 
@@ -22,6 +29,8 @@ public final class ApiException extends RuntimeException {
         return switch (thrown) {
             case ApiException known -> known;
             case CompletionException wrapper when wrapper.getCause() != null -> from(wrapper.getCause());
+            case StaleVersionException stale ->
+                new ApiException(Failure.STALE, String.valueOf(stale.getMessage()), stale);
             case ClusterException cluster ->
                 new ApiException(failureOf(cluster.kind()), String.valueOf(cluster.getMessage()));
             default -> {
@@ -33,6 +42,11 @@ public final class ApiException extends RuntimeException {
 
     public Failure failure() {
         return failure;
+    }
+
+    /** The version that an administrative change would have had to name. */
+    public Optional<String> ifVersion() {
+        return getCause() instanceof StaleVersionException stale ? Optional.of(stale.present()) : Optional.empty();
     }
 
     @Override

@@ -34,6 +34,7 @@ final class AdminMarshaller implements MethodDescriptor.Marshaller<AdminRequest>
                     case AdminRequest.METHOD_FIELD_NUMBER -> request.setMethodBytes(text);
                     case AdminRequest.JSON_FIELD_NUMBER -> request.setJsonBytes(text);
                     case AdminRequest.ID_FIELD_NUMBER -> request.setIdBytes(text);
+                    case AdminRequest.IF_VERSION_FIELD_NUMBER -> request.setIfVersionBytes(text);
                     default -> {}
                 }
             }

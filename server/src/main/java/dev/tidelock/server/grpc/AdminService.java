@@ -2,16 +2,17 @@ package dev.tidelock.server.grpc;
 
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
+import dev.tidelock.client.AdminClient;
 import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.AdminReply;
 import dev.tidelock.client.proto.AdminRequest;
 import dev.tidelock.client.proto.TraceRequest;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Network;
-import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.Pass;
 import io.grpc.Context;
@@ -26,23 +27,20 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import java.util.function.Supplier;
 import org.apache.commons.lang3.StringUtils;
 
 /** {@code Admin} over gRPC. As its own interceptor, it checks the token before any request is read. */
 final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     private static final Context.Key<Pass> PASS = Context.key("pass");
-    private static final Context.Key<Supplier<Receipt>> RECEIPT = Context.key("receipt");
+
     // A description travels percent-encoded in a header, and clients accept 8 KiB of headers.
     private static final int MESSAGE_LENGTH = 2000;
 
     private final AdminApi admin;
     private final Gatekeeper gatekeeper;
     private final Network network;
-    private final Receipts receipts;
 
-    AdminService(AdminApi admin, Gatekeeper gatekeeper, Network network, Receipts receipts) {
-        this.receipts = receipts;
+    AdminService(AdminApi admin, Gatekeeper gatekeeper, Network network) {
         this.admin = admin;
         this.gatekeeper = gatekeeper;
         this.network = network;
@@ -65,8 +63,7 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         try {
             Pass pass = gatekeeper.admit(headers.get(GrpcServer.AUTHORIZATION));
-            return Contexts.interceptCall(
-                    Context.current().withValues(PASS, pass, RECEIPT, receipts.of(call)), call, headers, next);
+            return Contexts.interceptCall(Context.current().withValue(PASS, pass), call, headers, next);
         } catch (ApiException e) {
             call.close(status(e), new Metadata());
             return new ServerCall.Listener<>() {};
@@ -83,8 +80,7 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
                         request.getMethod(),
                         request.getJsonBytes(),
                         PASS.get(),
-                        request.getId(),
-                        RECEIPT.get().get())
+                        new AdminCall(request.getId(), request.getIfVersion()))
                 .whenCompleteAsync(
                         (json, thrown) -> {
                             seat.leave();
@@ -92,8 +88,8 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
                                 replies.onNext(reply(json));
                                 replies.onCompleted();
                             } else {
-                                replies.onError(
-                                        status(ApiException.from(thrown)).asException());
+                                ApiException failure = ApiException.from(thrown);
+                                replies.onError(status(failure).asException(trailers(failure)));
                             }
                         },
                         network.current());
@@ -134,6 +130,12 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
 
     private static AdminReply reply(ByteString json) {
         return AdminReply.newBuilder().setJsonBytes(json).build();
+    }
+
+    private static Metadata trailers(ApiException e) {
+        var trailers = new Metadata();
+        e.ifVersion().ifPresent(version -> trailers.put(AdminClient.IF_VERSION, version));
+        return trailers;
     }
 
     private static Status status(ApiException e) {

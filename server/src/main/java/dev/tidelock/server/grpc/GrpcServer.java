@@ -94,14 +94,14 @@ public final class GrpcServer implements Closeable {
                             return stream;
                         })
                 .build();
-        var receipts = new Receipts(network.liveness());
-        var adminService = new AdminService(admin, gatekeeper, network, receipts);
+
+        var adminService = new AdminService(admin, gatekeeper, network);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
                 .bossEventLoopGroup(network.threads())
                 .workerEventLoopGroup(network.threads())
                 .channelFactory(() -> {
                     ServerChannel listening = Sockets.LISTENERS.newChannel();
-                    listening.pipeline().addLast(network.connections(), roundTrips, buffers, receipts);
+                    listening.pipeline().addLast(network.connections(), roundTrips, buffers);
                     return listening;
                 })
                 .directExecutor()

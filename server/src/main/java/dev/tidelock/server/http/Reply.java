@@ -7,6 +7,7 @@ import dev.tidelock.model.Json;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.security.Pass;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** What a route answers. */
 sealed interface Reply {
@@ -29,6 +30,8 @@ sealed interface Reply {
     }
 
     static Whole error(ApiException e) {
-        return json(e.failure().httpStatus(), Map.of("error", e.getMessage()));
+        Map<String, String> fields = new TreeMap<>(Map.of("error", e.getMessage()));
+        e.ifVersion().ifPresent(version -> fields.put("ifVersion", version));
+        return json(e.failure().httpStatus(), fields);
     }
 }

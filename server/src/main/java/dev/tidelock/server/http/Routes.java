@@ -1,6 +1,7 @@
 package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.NearNames;
@@ -88,7 +89,7 @@ public final class Routes {
                     methods,
                     pass -> acting(
                             name.equals("deploy") ? AdminApi.REQUEST_BYTES : AdminApi.SMALL_REQUEST_BYTES,
-                            (body, receipt, _) -> admin.call(name, body, pass, "", receipt)
+                            (body, _, _) -> admin.call(name, body, pass, new AdminCall("", ""))
                                     .thenApply(json -> Reply.json(200, json))));
         }
         guarded(
