@@ -24,7 +24,8 @@ def case() -> Verdict:
         cluster.drain("cold0/out", leader)
         wrong = 0
         for trial in range(args.trials):
-            cluster.call("forget", {"port": "cold0/out", "client": "drain"}, leader).check()
+            for method in "forget", "resume":
+                cluster.call(method, {"port": "cold0/out", "client": "drain"}, leader).check()
             name = {"port": port, "client": f"{port}{trial}"}
             if args.call == "forget":
                 cluster.ask(leader, port, 1, 5, "item", str(trial)).result().check()

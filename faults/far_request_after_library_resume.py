@@ -32,6 +32,7 @@ def case() -> Verdict:
             tell(service)
             hear(service)
             time.sleep(args.rtt / 1000 if args.control else 0)
+            c.call("resume", {"port": port, "client": f"w{trial}", "peek": True}, leader).check()
             say(answer := c.put(port, f"w{trial}", 1, trial, far))
             failed += not answer.ok
         return not failed, f"{failed} of {args.trials} puts from after the resume were turned away"

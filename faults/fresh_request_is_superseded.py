@@ -25,8 +25,9 @@ def case() -> Verdict:
         name = {"port": "q/in", "client": "billing"}
         if args.earlier == "forget":
             c.put("q/in", "billing", 1, "old", third).check()
+            c.call("forget", name, third).check()
         if args.earlier != "nothing":
-            c.call(args.earlier, name, third).check()
+            c.call("resume", name, third).check()
         if args.after:
             c.put("q/in", "billing", 1, "a", third).check()
             time.sleep(args.after)

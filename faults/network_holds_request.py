@@ -21,8 +21,6 @@ def case() -> Verdict:
         head = f"POST /v1/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
         cluster.put("queue/in", "crane", 1, 7, 1).check()
         cluster.call("forget", name, 1).check()
-        if args.closed:
-            cluster.call("done", {**name, "done": 0}, 0).check()  # So that the server knows of the erasure.
         if not args.control:
             server = urlsplit(cluster.servers[0].http)
             with socket.create_connection((server.hostname, server.port or 80), timeout=30) as relay:

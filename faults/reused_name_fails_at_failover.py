@@ -19,8 +19,10 @@ def case() -> Verdict:
         names = [(kind, f"{kind}{n}") for kind in ("plain", "forget", "resume") for n in range(5)]
         for kind, name in names:
             cluster.put(port, name, 1, 0, other).check()
+            if kind == "forget":
+                cluster.call("forget", {"port": port, "client": name}, usual).check()
             if kind != "plain":
-                cluster.call(kind, {"port": port, "client": name}, usual).check()
+                cluster.call("resume", {"port": port, "client": name}, usual).check()
             cluster.put(port, name, 1 if kind == "forget" else 2, 1, usual).check()
         time.sleep(12)
         if args.fault != "none":

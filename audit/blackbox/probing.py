@@ -20,6 +20,7 @@ class Probe:
     def __init__(self, cluster: Cluster, name: str) -> None:
         self.cluster = cluster
         self.name = name
+        self._generations: dict[tuple[str, str], str] = {}
         self.findings: list[Finding] = []
         self.expectations = 0
         self._endpoints = cycle(cluster.endpoints)
@@ -54,7 +55,12 @@ class Probe:
         await self.cluster.deploy(self.name, text, sites)
 
     async def call(self, method: str, port: str, client: str, **fields: Any) -> Reply:
-        return await self.server.call(method, {"port": f"{self.name}/{port}", "client": client, **fields}, 40)
+        if method != "resume" and (port, client) in self._generations:
+            fields = {"generation": self._generations[port, client], **fields}
+        reply = await self.server.call(method, {"port": f"{self.name}/{port}", "client": client, **fields}, 40)
+        if method == "resume" and "generation" in reply.fields:
+            self._generations[port, client] = reply.fields["generation"]
+        return reply
 
     async def put(self, seq: Any, value: Any, port: str = "in", client: str = "w", **fields: Any) -> Reply:
         return await self.call("put", port, client, seq=seq, value=value, **{"timeoutMs": 25_000, **fields})

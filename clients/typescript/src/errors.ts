@@ -14,6 +14,8 @@ export type Code =
   // Another session resumed under this client's name. Unanswered operations may or may not have happened.
   | "SUPERSEDED"
   | "FORGOTTEN"
+  // The cluster has been restored or adopted, or is another one. It may lack what this session did.
+  | "OTHER_CLUSTER"
   | "UNREACHABLE"
   // The session has ended. Unanswered operations may or may not have happened.
   | "CLOSED"
@@ -33,6 +35,6 @@ export class TidelockError extends Error {
 
 /** What the end of a session by this error means for an operation that was sent and not answered. */
 export function inDoubt(error: TidelockError): TidelockError {
-  if (["SUPERSEDED", "FORGOTTEN", "UNREACHABLE", "CLOSED"].includes(error.code)) return error;
+  if (["SUPERSEDED", "FORGOTTEN", "OTHER_CLUSTER", "UNREACHABLE", "CLOSED"].includes(error.code)) return error;
   return new TidelockError("CLOSED", `the session ended before the outcome was known: ${error.message}`);
 }

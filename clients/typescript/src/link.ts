@@ -3,10 +3,11 @@ import { type Client, type StatusObject, status } from "@grpc/grpc-js";
 import { type Code, TidelockError } from "./errors.js";
 import { type Fed, Feed } from "./feed.js";
 import type { Call, Servers } from "./servers.js";
-import { type Open, type Opened, type Request, type Response, toError } from "./wire.js";
+import { type Open, type Opened, type Request, type Response, toError, toNumber } from "./wire.js";
 
 export const TICK_MS = 25;
 
+const PROTOCOL = 1;
 const BRIEF_TICKS = 50 / TICK_MS;
 const PING_TICKS = 200 / TICK_MS;
 const SUSPECT_TICKS = 400 / TICK_MS;
@@ -80,7 +81,7 @@ export class Link {
 
   constructor(servers: Servers, open: Open, listener: Listener) {
     this.#servers = servers;
-    this.#open = { ...open, reconnects: true, generation: open.resume ? randomInt(2, 2 ** 48) : 0 };
+    this.#open = { ...open, protocol: PROTOCOL, reconnects: true, generation: open.resume ? randomInt(2, 2 ** 48) : 0 };
     this.#listener = listener;
   }
 
@@ -245,7 +246,8 @@ export class Link {
       this.#everOpened = true;
       // Later streams go on in this generation, and are turned away once another session has opened the name.
       const isPutPort = opened.isPutPort ?? false;
-      this.#open = { ...this.#open, resume: false, generation: opened.generation ?? 0, isPutPort };
+      const cluster = opened.cluster ?? "";
+      this.#open = { ...this.#open, resume: false, generation: opened.generation ?? 0, isPutPort, cluster };
       this.#noteCopies(stream.address, opened.fallbacks ?? []);
       this.#listener.onOpened(opened);
     }
@@ -257,6 +259,8 @@ export class Link {
     if (response.feed && stream === this.#current) this.#switchFeed(response.feed);
     if (response.redirect) {
       this.#follow(stream, response.redirect.leader ?? "", response.redirect.fallbacks ?? []);
+    } else if (toNumber(response.error?.generation) !== 0) {
+      this.#openAfter(stream, response.error?.generation);
     } else if (response.error) {
       this.#rejected(stream, toError(response.error));
     }
@@ -306,6 +310,14 @@ export class Link {
     } else if (this.#ask(leader)) {
       this.#trouble = `the port's leader, ${leader}, has not answered`;
     }
+  }
+
+  /** Shows that this opening is newer than the name's generation, which a late copy of it could not. */
+  #openAfter(stream: Stream, generation: Open["follows"]): void {
+    this.#open = { ...this.#open, follows: generation ?? 0 };
+    this.#drop(stream);
+    this.#asked.delete(stream.address);
+    this.#ask(stream.address);
   }
 
   #rejected(stream: Stream, error: TidelockError): void {

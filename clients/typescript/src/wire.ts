@@ -45,6 +45,7 @@ const CODES: Partial<Record<number, Code>> = {
   [WireCode.TOO_MANY]: "TOO_MANY",
   [WireCode.SUPERSEDED]: "SUPERSEDED",
   [WireCode.FORGOTTEN]: "FORGOTTEN",
+  [WireCode.OTHER_CLUSTER]: "OTHER_CLUSTER",
 };
 
 export function toError(error: tidelock.v1.Error.$Properties): TidelockError {

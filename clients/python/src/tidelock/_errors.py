@@ -22,6 +22,8 @@ class Code(enum.Enum):
     SUPERSEDED = enum.auto()
     """Another session resumed under this client's name. Unanswered operations may or may not have happened."""
     FORGOTTEN = enum.auto()
+    OTHER_CLUSTER = enum.auto()
+    """The cluster has been restored or adopted, or is another one. It may lack what this session did."""
     UNREACHABLE = enum.auto()
     CLOSED = enum.auto()
     """The session has ended. Unanswered operations may or may not have happened."""
@@ -50,6 +52,6 @@ def from_wire(error: wire.Error) -> TidelockError:
 
 def in_doubt(error: TidelockError) -> TidelockError:
     """What the end of a session by this error means for an operation that was sent and not answered."""
-    if error.code in (Code.SUPERSEDED, Code.FORGOTTEN, Code.UNREACHABLE, Code.CLOSED):
+    if error.code in (Code.SUPERSEDED, Code.FORGOTTEN, Code.OTHER_CLUSTER, Code.UNREACHABLE, Code.CLOSED):
         return error
     return TidelockError(Code.CLOSED, f"the session ended before the outcome was known: {error}")

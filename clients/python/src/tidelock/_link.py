@@ -16,6 +16,7 @@ from tidelock._servers import Servers
 from tidelock._stream import Stream
 from tidelock._ticker import ticks
 
+_PROTOCOL = 1
 _BRIEF_TICKS = ticks(0.05)
 _PING_TICKS = ticks(0.2)
 _SUSPECT_TICKS = ticks(0.4)
@@ -52,6 +53,7 @@ class Link:
     def __init__(self, servers: Servers, opening: wire.Open, listener: Listener) -> None:
         self._servers = servers
         self._opening = opening
+        self._opening.protocol = _PROTOCOL
         self._opening.reconnects = True
         if opening.resume:
             self._opening.generation = 2 + secrets.randbits(62)
@@ -147,6 +149,7 @@ class Link:
             # Later streams go on in this generation, and are turned away once another session has opened the name.
             self._opening.resume = False
             self._opening.generation = response.opened.generation
+            self._opening.cluster = response.opened.cluster
             self._opening.is_put_port = response.opened.is_put_port
             self._note_copies(stream.address, response.opened.fallbacks)
             self._listener.on_opened(response.opened)
@@ -159,6 +162,8 @@ class Link:
             self._switch_feed(response.feed)
         if response.HasField("redirect"):
             self._follow(stream, response.redirect)
+        elif response.error.generation:
+            self._open_after(stream, response.error.generation)
         elif response.HasField("error"):
             self._rejected(stream, from_wire(response.error))
 
@@ -242,6 +247,13 @@ class Link:
             self._opening.lost_leader = redirect.leader
         elif self._ask(redirect.leader):
             self._trouble = f"the port's leader, {redirect.leader}, has not answered"
+
+    def _open_after(self, stream: Stream, generation: int) -> None:
+        """Shows that this opening is newer than the name's generation, which a late copy of it could not."""
+        self._opening.follows = generation
+        self._drop(stream)
+        self._asked.discard(stream.address)
+        self._ask(stream.address)
 
     def _rejected(self, stream: Stream, error: TidelockError) -> None:
         self._drop(stream)

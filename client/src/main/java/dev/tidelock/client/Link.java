@@ -76,6 +76,7 @@ final class Link {
 
     private static final Request PING = Request.newBuilder().setPing(true).build();
 
+    private static final int PROTOCOL = 1;
     private static final SecureRandom GENERATIONS = new SecureRandom();
 
     private final Servers servers;
@@ -106,6 +107,7 @@ final class Link {
             throw new TidelockException(Code.BAD_REQUEST, "the client name has half of a surrogate pair");
         }
         this.open = open.toBuilder()
+                .setProtocol(PROTOCOL)
                 .setReconnects(true)
                 .setGeneration(open.getResume() ? GENERATIONS.nextLong(2, Long.MAX_VALUE) : open.getGeneration())
                 .build();
@@ -372,6 +374,8 @@ final class Link {
             }
             if (response.hasRedirect()) {
                 follow(response.getRedirect());
+            } else if (response.getError().getGeneration() != 0) {
+                openAfter(response.getError().getGeneration());
             } else if (response.hasError()) {
                 rejected(TidelockException.of(response.getError()));
             }
@@ -435,6 +439,7 @@ final class Link {
             open = open.toBuilder()
                     .setResume(false)
                     .setGeneration(opened.getGeneration())
+                    .setCluster(opened.getCluster())
                     .setIsPutPort(opened.getIsPutPort())
                     .build();
             endSearch();
@@ -463,6 +468,14 @@ final class Link {
             } else if (ask(redirect.getLeader())) {
                 trouble = "the port's leader, " + redirect.getLeader() + ", has not answered";
             }
+        }
+
+        /** Shows that this opening is newer than the name's generation, which a late copy of it could not. */
+        private void openAfter(long generation) {
+            open = open.toBuilder().setFollows(generation).build();
+            drop();
+            asked.remove(address);
+            ask(address);
         }
 
         private void rejected(TidelockException error) {

@@ -25,6 +25,8 @@ public final class TidelockException extends RuntimeException {
         /** Another session resumed under this client's name. Unanswered operations may or may not have happened. */
         SUPERSEDED,
         FORGOTTEN,
+        /** The cluster has been restored or adopted, or is another one. It may lack what this session did. */
+        OTHER_CLUSTER,
         /** No server answered in time. Whatever was asked may or may not have happened. */
         UNREACHABLE,
         /** The session has ended, or its connection was closed. Unanswered operations may or may not have happened. */
@@ -46,7 +48,7 @@ public final class TidelockException extends RuntimeException {
     /** What the end of a session by this error means for an operation that was sent and not answered. */
     TidelockException inDoubt() {
         return switch (code) {
-            case SUPERSEDED, FORGOTTEN, UNREACHABLE, CLOSED -> this;
+            case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, UNREACHABLE, CLOSED -> this;
             default ->
                 new TidelockException(Code.CLOSED, "the session ended before the outcome was known: " + getMessage());
         };
@@ -65,6 +67,7 @@ public final class TidelockException extends RuntimeException {
             case TOO_MANY -> Code.TOO_MANY;
             case SUPERSEDED -> Code.SUPERSEDED;
             case FORGOTTEN -> Code.FORGOTTEN;
+            case OTHER_CLUSTER -> Code.OTHER_CLUSTER;
             default -> Code.INTERNAL;
         };
         return new TidelockException(code, error.getMessage());

@@ -5,7 +5,6 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.Distances;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
@@ -15,15 +14,12 @@ import dev.tidelock.model.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
-record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower, Distances distances)
-        implements Directory {
+record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower) implements Directory {
     private static final Duration RECENT_CLAIM = Duration.ofMillis(300);
 
     @Override
@@ -59,25 +55,6 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
             throw Waiting.unavailable(connector + " is " + deployment.stage().word());
         }
         return null;
-    }
-
-    @Override
-    public OptionalInt otherShard(String connector, String port) {
-        Deployment deployment = view.get().deployed(connector);
-        Layout other = deployment == null ? null : deployment.other();
-        return other == null
-                ? OptionalInt.empty()
-                : other.shardsOf(port).mapToInt(Integer::intValue).findFirst();
-    }
-
-    @Override
-    public Set<Integer> recentShards(String connector, String port) {
-        return view.whereabouts().shards(connector, port);
-    }
-
-    @Override
-    public long longestWayNanos() {
-        return distances.longestWayNanos();
     }
 
     @Override

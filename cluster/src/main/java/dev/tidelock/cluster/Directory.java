@@ -2,8 +2,6 @@ package dev.tidelock.cluster;
 
 import dev.tidelock.model.Operation;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,21 +19,6 @@ public interface Directory {
      */
     default @Nullable Route closedPort(String connector, String port, @Nullable Operation operation) {
         return null;
-    }
-
-    /** While its connector is being changed, the shard that has the port's clients on the other side of the change, if any. */
-    default OptionalInt otherShard(String connector, String port) {
-        return OptionalInt.empty();
-    }
-
-    /** The shards that have lately had the port's clients. It is slower than the other lookups. */
-    default Set<Integer> recentShards(String connector, String port) {
-        return Set.of();
-    }
-
-    /** How long a message takes to the farthest site; 0 until that is known. */
-    default long longestWayNanos() {
-        return 0;
     }
 
     /** Completes, on any thread, once the port is not between two shards. This server may never hear that. */

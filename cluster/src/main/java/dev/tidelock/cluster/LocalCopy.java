@@ -1,15 +1,11 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.engine.KeptTakes;
-import java.util.OptionalLong;
 
 /** This server's copy of a shard, as far as serving clients goes. Any thread may call it. */
 public interface LocalCopy {
     /** How far the log has been applied here. */
     long position();
-
-    /** For how long it has held this generation of one of the connector's clients; empty if it knows of none. It may block. */
-    OptionalLong ageNanos(String connector, long generation);
 
     /** On the leader: lets the followers know what is committed, without waiting for the next record or heartbeat. */
     void announceCommits();

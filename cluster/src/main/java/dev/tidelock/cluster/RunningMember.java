@@ -8,7 +8,6 @@ import dev.tidelock.cluster.catalog.NearestWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Bearings;
 import dev.tidelock.cluster.control.Controller;
-import dev.tidelock.cluster.control.Distances;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.control.RecentService;
 import dev.tidelock.cluster.load.Audience;
@@ -106,8 +105,7 @@ final class RunningMember implements Member {
         Duration catalogPatience = config.timing().catalogPatience();
         service = new RecentService(calls, view, follower, catalogPatience.multipliedBy(2));
         bearings = new Bearings(self.id(), calls, view, follower, service, catalogPatience);
-        Distances distances = new Distances(self, calls);
-        directory = new CatalogDirectory(view, leaders, copies, follower, distances);
+        directory = new CatalogDirectory(view, leaders, copies, follower);
         admin = new AdminDesk(self.id(), view, follower, calls, leaders, leaderCalls);
 
         controller.serve();
@@ -126,7 +124,6 @@ final class RunningMember implements Member {
         steward.start();
         pieces.register(steward::close);
         follower.start(steward::found, steward::join);
-        distances.start(calls, view);
     }
 
     private void catchUp(int shard, BooleanSupplier wanted, Runnable then) {

@@ -9,16 +9,8 @@ public interface Caller {
     /** Comes just before {@link #opened}, with the generation in which a later session would go on. */
     default void joined(long generation) {}
 
-    /** Ends a {@linkplain Opening#arrivedNanos single request} that did nothing, and needs this generation. Its age left out its way here, so its sender must see that it came after {@code bornNanos}. */
-    default void askAgain(long generation, long bornNanos) {}
-
-    /**
-     * Ends a single request that did nothing, and came before this leader first held the generation. If that had begun
-     * earlier still, the request may be sent again in it.
-     */
-    default void maybeSuperseded(long generation) {
-        failed(Problem.SUPERSEDED, Opening.IN_DOUBT);
-    }
+    /** Comes just before {@link #failed}, if the name is not in the generation that the opening {@linkplain Opening#follows follows}. */
+    default void outdated(long current) {}
 
     /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */
     void opened(Operation operation, long nextSeq, long done);

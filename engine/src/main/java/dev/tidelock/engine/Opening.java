@@ -1,7 +1,5 @@
 package dev.tidelock.engine;
 
-import java.util.OptionalLong;
-
 /**
  * How a session stands to the others of its name. Each resume, and each erasure, begins a <i>generation</i> of the name
  * and ends the sessions of earlier ones for good. Generations are told apart, and have no order.
@@ -10,31 +8,36 @@ import java.util.OptionalLong;
  *     withdrawn, and {@code opened} waits until none of its operations is in doubt
  * @param generation with {@code resume}, the one to begin, which is the same in each attempt; otherwise the one to go
  *     on in; or {@link #ANY_GENERATION}
- * @param arrivedNanos for a single request, whose client knows no generation: when it reached the cluster, on the
- *     turns' clock. If its generation is not the name's, it is {@linkplain Caller#askAgain asked for again}, unless it is
- *     older than the name's.
- * @param follows for a single request to resume, a generation that it is known to be newer than
- * @param repeatsPuts whether it is a stream of a session that would send its open puts again on the next
+ * @param follows the generation that the name must be in, unless it is in {@code generation} already; or
+ *     {@link #ANY_GENERATION}. It keeps out a late copy of a session's first opening.
+ * @param mask what the client's generation may have been XORed with on its way out, or 0
  */
-public record Opening(boolean resume, long generation, OptionalLong arrivedNanos, long follows, boolean repeatsPuts) {
+public record Opening(Kind kind, boolean resume, long generation, long follows, long mask) {
+
     public static final long ANY_GENERATION = 0;
 
-    /** Of a name that has been neither resumed nor erased. */
+    /** Stands for any generation of a name that has been neither resumed nor erased. */
     public static final long FIRST_GENERATION = 1;
 
-    /** Why a single request ends that cannot be shown to be newer than its name's generation. */
-    public static final String IN_DOUBT =
-            "the server cannot rule out that the client has resumed or been erased since the request was sent";
+    /** No name is ever in it. */
+    public static final long NO_GENERATION = Long.MIN_VALUE;
+
+    /** What the session is opened for. */
+    public enum Kind {
+        STREAM,
+        /** A stream of a session that would send its open puts again on the next. */
+        REPEATING_STREAM,
+        /** One put or take. In a generation that has ended, it still gets the outcome of a settled operation. */
+        OPERATION,
+        /** Any other single request. */
+        CALL;
+
+        public boolean isStream() {
+            return this == STREAM || this == REPEATING_STREAM;
+        }
+    }
 
     public Opening(boolean resume, long generation) {
-        this(resume, generation, OptionalLong.empty());
-    }
-
-    public Opening(boolean resume, long generation, OptionalLong arrivedNanos) {
-        this(resume, generation, arrivedNanos, ANY_GENERATION);
-    }
-
-    public Opening(boolean resume, long generation, OptionalLong arrivedNanos, long follows) {
-        this(resume, generation, arrivedNanos, follows, false);
+        this(Kind.STREAM, resume, generation, ANY_GENERATION, 0);
     }
 }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
@@ -14,12 +13,6 @@ public interface ShardState {
 
     /** Applies the committed record of a turn that this process took. It parses nothing, and shares the turn's values. */
     void applyOwn(Turn turn);
-
-    /** All that has been applied had been written by this time. What is never dated counts as no older than the next term. */
-    void date(long nanos);
-
-    /** By when this generation of one of the connector's clients had begun; empty if this copy does not know. */
-    OptionalLong heldSince(String connector, long generation);
 
     /** Grows with each part that is installed or restored. */
     long installs();

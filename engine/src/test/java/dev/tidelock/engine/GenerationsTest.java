@@ -3,9 +3,9 @@ package dev.tidelock.engine;
 import static dev.tidelock.engine.Opening.ANY_GENERATION;
 import static dev.tidelock.engine.Opening.FIRST_GENERATION;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Opening.Kind;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.engine.store.StoredGenerations;
 import dev.tidelock.model.End;
@@ -17,7 +17,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -85,163 +84,77 @@ class GenerationsTest {
         assertThat(replacement.state).isEqualTo("open");
     }
 
-    @Test
-    void aSingleRequestIsJudgedByItsAgeUnlessItShowsTheGeneration() {
-        long before = nowNanos;
+    @ParameterizedTest
+    @ValueSource(longs = {FIRST_GENERATION, OLD, Opening.NO_GENERATION})
+    void aRequestWithoutTheCurrentGenerationOnlyRepeats(long shown) throws IOException {
+        Client old = open(new Opening(true, OLD));
+        old.put(1);
+        old.put(2);
+        old.session.done(1);
         open(new Opening(true, NEW));
+        restart();
 
-        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(single(ANY_GENERATION, nowNanos).state).isEqualTo("again " + NEW);
-        assertThat(single(NEW, nowNanos).state).isEqualTo("open");
-        assertThat(open(new Opening(true, OLD, OptionalLong.of(before))).state).isEqualTo("SUPERSEDED");
+        assertThat(singlePut(shown, 1)).isEqualTo("GONE");
+        assertThat(singlePut(shown, 2)).isEqualTo("completed");
+        assertThat(singlePut(shown, 3)).isEqualTo("SUPERSEDED");
+        assertThat(call(shown).state).isEqualTo("SUPERSEDED");
+
+        assertThat(call(NEW).nextSeq).isEqualTo(3);
+        assertThat(singlePut(NEW, 2)).as("the done of seq 3 was ignored").isEqualTo("completed");
+        assertThat(singlePut(NEW, 3)).isEqualTo("completed");
     }
 
-    @Test
-    void aSingleResumeMustShowWhatItFollows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFirstOpeningMustShowWhatItFollows(boolean resumes) {
         Client replacement = open(new Opening(true, NEW));
+        long own = resumes ? OLD : ANY_GENERATION;
 
-        assertThat(open(new Opening(true, OLD, OptionalLong.of(nowNanos))).state)
-                .isEqualTo("again " + NEW);
+        Client late = open(new Opening(Kind.STREAM, resumes, own, FIRST_GENERATION, 0));
+
+        assertThat(late.state).isEqualTo("SUPERSEDED");
+        assertThat(late.generation).isEqualTo(NEW);
         assertThat(replacement.state).isEqualTo("open");
-        assertThat(open(new Opening(true, OLD, OptionalLong.of(nowNanos), NEW)).state)
-                .isEqualTo("open");
+        assertThat(open(new Opening(Kind.STREAM, resumes, own, NEW, 0)).state).isEqualTo("open");
     }
 
     @Test
-    void aRequestFromBeforeAResumeStaysOutAfterAFailover() {
-        long before = nowNanos;
-        open(new Opening(true, NEW));
-        long after = nowNanos;
-        failOver();
-
-        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(single(ANY_GENERATION, after).state).isEqualTo("again " + NEW);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aRequestFromAfterAResumeOrAnErasureOutlastsALongOutage(boolean erased) {
-        Client client = open(new Opening(true, NEW));
-        if (erased) {
-            client.session.forget();
-            run();
-        }
-        long after = nowNanos;
-        nowNanos += TimeUnit.MINUTES.toNanos(1);
-        failOver();
-
-        assertThat(single(ANY_GENERATION, after).state).startsWith("again");
-    }
-
-    @Test
-    void aGenerationKeepsItsAgeAmongVeryManyLaterOnes() {
-        long before = nowNanos;
-        open(new Opening(true, NEW)).put(1);
-        for (int other = 0; other < 5000; other++) {
-            new Client("other-" + other, new Opening(true, ANY_GENERATION));
-        }
-        run();
-        long after = nowNanos;
-        failOver();
-
-        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(single(ANY_GENERATION, after).state).isEqualTo("again " + NEW);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anErasedNameKeepsOutWhatCameBeforeAndThenStartsAnew(boolean failsOver) {
-        long before = nowNanos;
-        Client once = open(new Opening(false, ANY_GENERATION));
-        once.put(1);
-        once.session.forget();
-        run();
-        if (failsOver) {
-            failOver();
-        }
-
-        assertThat(single(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(open(new Opening(false, once.generation)).state).isEqualTo("FORGOTTEN");
-        assertThat(open(new Opening(false, ANY_GENERATION)).nextSeq).isEqualTo(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aLateRequestIsKeptOutEvenWhenItsTombstoneHasGone(boolean failsOver) {
-        long before = nowNanos;
-        open(new Opening(false, ANY_GENERATION)).session.forget();
-        run();
-        for (int other = 0; other < StoredGenerations.TOMBSTONES; other++) {
-            new Client("other-" + other, new Opening(false, ANY_GENERATION)).session.forget();
-        }
-        run();
-        if (failsOver) {
-            failOver();
-        }
-
-        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(forwarded(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void andWhenOnlyTombstonesOfResumesAreLeft(boolean restarts) throws IOException {
-        long before = nowNanos;
-        open(new Opening(false, ANY_GENERATION)).session.forget();
-        run();
-        for (int other = 0; other <= StoredGenerations.TOMBSTONES; other++) {
-            new Client("other", new Opening(true, 100 + other));
-        }
-        run();
-        long after = nowNanos;
-        if (restarts) {
-            restart();
-        } else {
-            nowNanos += TimeUnit.SECONDS.toNanos(1);
-            failOver();
-        }
-
-        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(forwarded(FIRST_GENERATION, restarts ? nowNanos : after).state)
-                .isEqualTo("open");
-    }
-
-    @Test
-    void andWhenAnOlderErasureHasBeenBuriedAgain() {
-        new Client("early", new Opening(false, ANY_GENERATION)).session.forget();
-        run();
-        long before = nowNanos;
-        open(new Opening(false, ANY_GENERATION)).session.forget();
-        run();
-        new Client("early", new Opening(false, ANY_GENERATION)).session.close();
-        run();
+    void anErasedNameStartsAnewOnlyByAResume() throws IOException {
+        assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("completed");
+        call(FIRST_GENERATION).session.forget();
         eraseOthers(StoredGenerations.TOMBSTONES - 1);
-        failOver();
+        restart();
 
-        assertThat(forwarded(ANY_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(forwarded(ANY_GENERATION, nowNanos).state).isEqualTo("open");
+        assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("FORGOTTEN");
+        assertThat(open(new Opening(true, NEW)).nextSeq).isEqualTo(1);
+        assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("SUPERSEDED");
+        assertThat(singlePut(NEW, 1)).isEqualTo("completed");
     }
 
     @Test
-    void andWhenTheNameHasStartedAnew() {
-        long before = nowNanos;
-        open(new Opening(false, ANY_GENERATION)).session.forget();
-        run();
+    void aGenerationNeedsNoTombstoneToLastOrToStayEnded() throws IOException {
+        open(new Opening(Kind.CALL, true, OLD, FIRST_GENERATION, 0)).session.close();
         eraseOthers(StoredGenerations.TOMBSTONES);
-        open(new Opening(false, ANY_GENERATION)).put(1);
+        restart();
+        assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("SUPERSEDED");
+        assertThat(singlePut(OLD, 1)).isEqualTo("completed");
 
-        assertThat(forwarded(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(forwarded(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
+        call(OLD).session.forget();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+
+        assertThat(singlePut(OLD, 1)).isEqualTo("FORGOTTEN");
     }
 
     @Test
-    void andWhenItWasHeldOnItsWayToTheLeader() {
-        open(new Opening(false, ANY_GENERATION)).session.forget();
-        run();
-        eraseOthers(StoredGenerations.TOMBSTONES);
+    void aMaskedGenerationIsGoodOnlyUnderItsMask() {
+        open(new Opening(true, NEW));
 
-        assertThat(single(FIRST_GENERATION, nowNanos).state).startsWith("again");
+        assertThat(open(new Opening(Kind.STREAM, false, NEW ^ 1000, ANY_GENERATION, 1000)).state)
+                .isEqualTo("open");
+        assertThat(open(new Opening(Kind.STREAM, false, NEW, ANY_GENERATION, 1000)).state)
+                .isEqualTo("open");
+        assertThat(open(new Opening(Kind.STREAM, false, NEW ^ 1000, ANY_GENERATION, 2000)).state)
+                .isEqualTo("SUPERSEDED");
     }
 
     @Test
@@ -263,8 +176,9 @@ class GenerationsTest {
     void aReplacedSessionStaysOutWhenItsTombstoneHasGone(String fate) throws IOException {
         open(new Opening(true, OLD));
         failOver();
-        Session replacement = open(new Opening(true, NEW, OptionalLong.of(nowNanos), OLD)).session;
+        Session replacement = open(new Opening(true, NEW)).session;
         if (fate.equals("resumed")) {
+            replacement.unpin();
             replacement.close();
         } else {
             replacement.forget();
@@ -291,20 +205,22 @@ class GenerationsTest {
         eraseOthers(StoredGenerations.TOMBSTONES);
 
         assertThat(open(writer(writer.generation)).state).isEqualTo("FORGOTTEN");
+        assertThat(singlePut(FIRST_GENERATION, 1)).as("the name starts anew").isEqualTo("completed");
+        assertThat(open(writer(writer.generation)).state).isEqualTo("FORGOTTEN");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"resumes", "writes", "joins a resume", "joins an erasure"})
     void anIdleSessionOutlastsAnyNumberOfTombstones(String how) throws IOException {
         if (how.equals("joins a resume")) {
-            open(new Opening(true, NEW, OptionalLong.of(nowNanos))).session.close();
+            open(new Opening(Kind.CALL, true, NEW, FIRST_GENERATION, 0)).session.close();
         } else if (how.equals("joins an erasure")) {
             open(new Opening(false, ANY_GENERATION)).session.forget();
         }
         run();
         boolean writes = how.equals("writes");
         Client idle = open(writes ? writer(ANY_GENERATION) : new Opening(how.equals("resumes"), ANY_GENERATION));
-        single(idle.generation, nowNanos).session.close();
+        call(idle.generation).session.close();
         idle.session.close();
         eraseOthers(StoredGenerations.TOMBSTONES);
         restart();
@@ -358,95 +274,16 @@ class GenerationsTest {
     }
 
     @Test
-    void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsLateRequestsOut() throws IOException {
+    void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsEndedGenerationsOut() throws IOException {
         engine.admin().limitStoredBytes(8 * 48 * 20);
-        long before = nowNanos;
-        open(new Opening(false, ANY_GENERATION)).session.forget();
-        run();
-        for (int other = 0; other < 1000; other++) {
-            new Client("other-" + other, new Opening(false, ANY_GENERATION)).session.forget();
-        }
-        run();
-        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
+        open(new Opening(true, OLD)).session.forget();
+        eraseOthers(1000);
         var snapshot = new ByteArrayOutputStream();
         state.snapshot().writeTo(snapshot);
         assertThat(snapshot.size()).isLessThan(2000);
 
         failOver();
-        assertThat(single(FIRST_GENERATION, before).state).isEqualTo("SUPERSEDED");
-        assertThat(forwarded(FIRST_GENERATION, nowNanos).state).isEqualTo("open");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 5000})
-    void aCopyThatRanOnKnowsWhatARestartedLeaderDoubts(int laterOnes) throws IOException {
-        long before = nowNanos;
-        open(new Opening(true, NEW)).put(1);
-        assertThat(single(ANY_GENERATION, before).doubted).isEqualTo(ANY_GENERATION);
-        for (int other = 0; other < laterOnes; other++) {
-            new Client("other-" + other, new Opening(true, ANY_GENERATION));
-        }
-        run();
-        long after = nowNanos;
-        ShardState senior = restart();
-
-        assertThat(single(ANY_GENERATION, after).doubted).isEqualTo(NEW);
-        assertThat(senior.heldSince("c", NEW).orElseThrow()).isBetween(before + 1, after);
-        assertThat(senior.heldSince("c", OLD)).isEmpty();
-    }
-
-    @Test
-    void aNewNameGetsPastLostTombstonesIfItFollowsALaterErasure() throws IOException {
-        for (int other = 0; other <= StoredGenerations.TOMBSTONES; other++) {
-            new Client("other-" + other, new Opening(false, ANY_GENERATION)).session.forget();
-        }
-        run();
-        long after = nowNanos;
-        ShardState senior = restart();
-
-        long erasure = single(FIRST_GENERATION, after).doubted;
-
-        assertThat(senior.heldSince("c", erasure).orElseThrow()).isLessThanOrEqualTo(after);
-        var proven = new Opening(false, erasure, OptionalLong.of(after));
-        assertThat(open(proven).state).isEqualTo("open");
-
-        Client again = open(new Opening(false, ANY_GENERATION));
-        again.session.forget();
-        for (int other = 0; other < 2 * StoredGenerations.TOMBSTONES; other++) {
-            new Client("later-" + other, new Opening(false, ANY_GENERATION)).session.forget();
-        }
-        run();
-        assertThat(open(proven).state).isEqualTo("SUPERSEDED");
-    }
-
-    @Test
-    void aNewNameIsAskedForAgainInAGenerationThatOtherCopiesCanDate() throws IOException {
-        eraseOthers(StoredGenerations.TOMBSTONES + 1);
-        long after = nowNanos;
-        ShardState senior = restart();
-
-        Client slowOnItsWay = single(ANY_GENERATION, nowNanos);
-
-        assertThat(slowOnItsWay.bornNanos).isGreaterThan(after);
-        assertThat(senior.heldSince("c", slowOnItsWay.generation).orElseThrow()).isLessThanOrEqualTo(after);
-    }
-
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
-    @Test
-    void aShardThatAPortHasLeftCanDateItsOldGenerations() {
-        open(new Opening(true, NEW)).put(1);
-        for (int other = 0; other < 5000; other++) {
-            new Client("other-" + other, new Opening(true, ANY_GENERATION));
-        }
-        engine.admin().freeze(1, true, () -> {});
-        run();
-        assertThat(state.heldSince("c", NEW)).isPresent();
-
-        engine.admin().remove(1, () -> {});
-        run();
-
-        assertThatThrownBy(() -> assertThat(state.heldSince("c", NEW)).isPresent())
-                .isInstanceOf(AssertionError.class);
+        assertThat(singlePut(OLD, 1)).isEqualTo("FORGOTTEN");
     }
 
     @Test
@@ -470,18 +307,21 @@ class GenerationsTest {
         run();
     }
 
-    /** Sends the request again, as its server does, if it is asked for in a generation that is older than itself. */
-    private Client forwarded(long generation, long arrivedNanos) {
-        Client first = single(generation, arrivedNanos);
-        return first.bornNanos <= arrivedNanos ? single(first.generation, arrivedNanos) : first;
+    /** A put over HTTP, which says done for all before it. */
+    private String singlePut(long generation, long seq) {
+        Client client = new Client("crane", new Opening(Kind.OPERATION, false, generation, ANY_GENERATION, 0));
+        client.session.done(seq - 1);
+        client.put(seq);
+        client.session.close();
+        return client.state;
     }
 
     private static Opening writer(long generation) {
-        return new Opening(false, generation, OptionalLong.empty(), ANY_GENERATION, true);
+        return new Opening(Kind.REPEATING_STREAM, false, generation, ANY_GENERATION, 0);
     }
 
-    private Client single(long generation, long arrivedNanos) {
-        return open(new Opening(false, generation, OptionalLong.of(arrivedNanos)));
+    private Client call(long generation) {
+        return open(new Opening(Kind.CALL, false, generation, ANY_GENERATION, 0));
     }
 
     private Client open(Opening opening) {
@@ -495,15 +335,12 @@ class GenerationsTest {
         run();
     }
 
-    /** Returns a copy that has not restarted. */
-    private ShardState restart() throws IOException {
-        ShardState senior = state;
+    private void restart() throws IOException {
         var snapshot = new ByteArrayOutputStream();
-        senior.snapshot().writeTo(snapshot);
+        state.snapshot().writeTo(snapshot);
         state = CommittedState.restore(new ByteArrayInputStream(snapshot.toByteArray()));
         nowNanos += TimeUnit.SECONDS.toNanos(1);
         failOver();
-        return senior;
     }
 
     private void run() {
@@ -513,7 +350,6 @@ class GenerationsTest {
             ByteString record = turn.record();
             if (record != null) {
                 state.apply(record);
-                state.date(nowNanos);
                 turn.onCommit();
             }
         }
@@ -524,8 +360,6 @@ class GenerationsTest {
         String state = "silent";
         long generation;
         long nextSeq;
-        long doubted;
-        long bornNanos = Long.MAX_VALUE;
 
         Client(String name, Opening opening) {
             session = engine.open("c", "in", name, opening, this);
@@ -542,16 +376,8 @@ class GenerationsTest {
         }
 
         @Override
-        public void askAgain(long current, long born) {
-            state = "again " + current;
+        public void outdated(long current) {
             generation = current;
-            bornNanos = born;
-        }
-
-        @Override
-        public void maybeSuperseded(long current) {
-            doubted = current;
-            Caller.super.maybeSuperseded(current);
         }
 
         @Override
@@ -566,7 +392,9 @@ class GenerationsTest {
         }
 
         @Override
-        public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {}
+        public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
+            state = "completed";
+        }
 
         @Override
         public void refused(long seq, String reason) {}
@@ -575,7 +403,9 @@ class GenerationsTest {
         public void unknown(long seq, String reason) {}
 
         @Override
-        public void rejected(long seq, Problem problem, String message) {}
+        public void rejected(long seq, Problem problem, String message) {
+            state = problem.name();
+        }
 
         @Override
         public void doneSaved(long seq) {}

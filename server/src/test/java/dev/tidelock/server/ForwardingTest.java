@@ -8,7 +8,6 @@ import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.Http.Answer;
-import dev.tidelock.server.api.Intakes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -24,15 +23,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An HTTP request at a server that does not lead its port. */
 class ForwardingTest {
     private static final String PUT = "{'port': 'orders/in', 'client': 'c', 'seq': 1, 'value': 7}";
     private static final String NAME = "{'port': 'orders/in', 'client': 'c'}";
-    private static final long LONG_AGO = Long.MIN_VALUE;
-    private static final long JUST_NOW = Long.MAX_VALUE;
 
     private final StubMember entry = StubMember.start("entry");
     private final StubMember leader = StubMember.start("leader");
@@ -147,7 +142,8 @@ class ForwardingTest {
         });
 
         assertThat(answer.join())
-                .isEqualTo(new Answer(200, "{\"operation\":\"put\",\"nextSeq\":2,\"done\":1,\"kept\":[]}"));
+                .isEqualTo(new Answer(
+                        200, "{\"operation\":\"put\",\"generation\":\"home.0\",\"nextSeq\":2,\"done\":1,\"kept\":[]}"));
     }
 
     private void awaitHeard(String wanted) throws InterruptedException {
@@ -183,6 +179,7 @@ class ForwardingTest {
     @Test
     void aSupersededRequestIsUnknownAndNotRefused() throws Exception {
         CompletableFuture<Answer> answer = putAtLeader();
+        leader.shard.answer(caller -> caller.opened(Operation.PUT, 1, 0));
         leader.shard.answer(caller -> caller.failed(Problem.SUPERSEDED, "the client resumed elsewhere"));
         assertThat(answer.join().status()).isEqualTo(503);
     }
@@ -225,125 +222,42 @@ class ForwardingTest {
     }
 
     @Test
-    void aGenerationThatALeaderNamesServesTheNextRequest() throws Exception {
-        var _ = putAtLeader();
-        leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
-        expectPut(leader);
+    void aRequestWithoutTheCurrentGenerationIsToldWhatToSend() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
 
-        var _ = putAtLeader();
+        leader.shard.answer(caller -> caller.failed(Problem.SUPERSEDED, "resumed"));
 
-        assertThat(leader.shard.lastOpening.generation()).isEqualTo(70);
+        assertThat(answer.join().status()).isEqualTo(412);
+        assertThat(answer.join().field("error")).contains("resumed", "'generation'", "/v1/resume");
     }
 
     @Test
-    void aRequestThatMayHaveBeenAcceptedStaysInItsGeneration() throws Exception {
-        CompletableFuture<Answer> answer = putAtLeader();
-        while (leader.shard.lastOpening.generation() != 70) {
-            leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
-            expectPut(leader);
-        }
+    void aRequestThatMayHaveBeenAcceptedStaysInItsGenerationAndEndsUnknown() throws Exception {
+        CompletableFuture<Answer> answer = http.postLater("put", PUT.replace("'c'", "'c', 'generation': 'home.46'"));
+        expectPut(leader);
         entry.follow(successor);
         expectPut(successor);
-        assertThat(successor.shard.lastOpening.generation()).isEqualTo(70);
-        assertThat(successor.shard.lastOpening.arrivedNanos()).isPresent();
+        assertThat(successor.shard.lastOpening.generation()).isEqualTo(0x46);
 
-        successor.shard.answer(caller -> caller.askAgain(50, JUST_NOW));
+        successor.shard.answer(caller -> caller.failed(Problem.FORGOTTEN, "erased"));
 
         assertThat(answer.join().field("outcome")).isEqualTo("unknown");
         assertThat(successor.shard.heard).isEmpty();
     }
 
     @Test
-    void aRequestThatWasSlowOnItsWayDoesNotJoinAGenerationThatIsNewer() throws Exception {
-        CompletableFuture<Answer> answer = putAtLeader();
-        TimeUnit.MILLISECONDS.sleep(30);
+    void aResumeThatNamesItsPredecessorNeverFollowsAnother() throws Exception {
+        CompletableFuture<Answer> answer =
+                http.postLater("resume", NAME.replace("'c'", "'c', 'generation': 'home.46'"));
+        awaitHeard("open orders/in c");
+        assertThat(leader.shard.lastOpening.follows()).isEqualTo(0x46);
 
-        leader.shard.answer(caller -> caller.askAgain(70, JUST_NOW));
+        leader.shard.answer(caller -> {
+            caller.outdated(50);
+            caller.failed(Problem.SUPERSEDED, "resumed");
+        });
 
-        assertThat(answer.join().field("outcome")).isEqualTo("unknown");
-        assertThat(leader.shard.heard).isEmpty();
-    }
-
-    @Test
-    void norOneThatIsNewerByNextToNothing() throws Exception {
-        for (int trial = 0; trial < 20; trial++) {
-            CompletableFuture<Answer> answer = http.postLater("put", PUT.replace("'c'", "'c" + trial + "'"));
-            awaitHeard("put 1 7");
-
-            leader.shard.answer(caller -> caller.askAgain(70, JUST_NOW));
-
-            assertThat(answer.join().field("reason")).contains("has resumed");
-        }
-    }
-
-    @Test
-    void aRequestThatShowedAnOutdatedGenerationJoinsOneThatIsOlderThanItself() throws Exception {
-        var _ = putAtLeader();
-        leader.shard.answer(caller -> caller.askAgain(70, LONG_AGO));
-        expectPut(leader);
-        entry.follow(successor);
-        expectPut(successor);
-
-        successor.shard.answer(caller -> caller.askAgain(50, LONG_AGO));
-
-        expectPut(successor);
-        assertThat(successor.shard.lastOpening.generation()).isEqualTo(50);
-    }
-
-    @Test
-    void aCopyThatHeldTheGenerationFirstOverrulesALeaderThatHasJustStarted() throws Exception {
-        entry.generationAgeNanos = TimeUnit.DAYS.toNanos(1);
-        var _ = putAtLeader();
-
-        leader.shard.answer(caller -> caller.maybeSuperseded(70));
-
-        expectPut(leader);
-        assertThat(leader.shard.lastOpening.generation()).isEqualTo(70);
-    }
-
-    @Test
-    void soDoesACopyOfAShardThatThePortLeftBeforeTheRequestWasRead() throws Exception {
-        entry.formerAgeNanos = TimeUnit.DAYS.toNanos(1);
-        var _ = putAtLeader();
-
-        leader.shard.answer(caller -> caller.maybeSuperseded(70));
-
-        expectPut(leader);
-        assertThat(leader.shard.lastOpening.generation()).isEqualTo(70);
-    }
-
-    @Test
-    void aResumeIsAnsweredOnlyWhenTheFarthestServerCanTellThatItIsPast() throws Exception {
-        entry.longestWayNanos = TimeUnit.MILLISECONDS.toNanos(400);
-        CompletableFuture<Answer> answer = http.postLater("resume", NAME);
-        var _ = leader.shard.next();
-        long begunNanos = System.nanoTime();
-
-        leader.shard.answer(caller -> caller.opened(Operation.PUT, 1, 0));
-
-        assertThat(answer.join().status()).isEqualTo(200);
-        assertThat(System.nanoTime() - begunNanos).isGreaterThan(entry.longestWayNanos);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"resume", "forget"})
-    void aGenerationBeginsOnlyWhenEarlierRequestsCanNoLongerSeemNewer(String method) throws Exception {
-        for (int trial = 0; trial < 10; trial++) {
-            long sentNanos = System.nanoTime();
-            var _ = http.postLater(method, NAME.replace("'c'", "'c" + trial + "'"));
-            awaitHeard("open orders/in c" + trial);
-
-            assertThat(System.nanoTime() - sentNanos).isGreaterThan(Intakes.UNSEEN_NANOS);
-        }
-    }
-
-    @Test
-    void aRequestThatIsOlderThanTheGenerationAtEveryCopyStaysOut() throws Exception {
-        CompletableFuture<Answer> answer = putAtLeader();
-
-        leader.shard.answer(caller -> caller.maybeSuperseded(70));
-
-        assertThat(answer.join().field("outcome")).isEqualTo("unknown");
+        assertThat(answer.join().status()).isEqualTo(412);
         assertThat(leader.shard.heard).isEmpty();
     }
 

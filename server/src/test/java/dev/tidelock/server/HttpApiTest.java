@@ -119,12 +119,15 @@ class HttpApiTest {
         assertThat(resumed.get("kept").findValuesAsText("seq")).containsExactly("2", "3");
         assertThat(resumed.get("kept").findValuesAsText("value")).containsExactly("item 2", "item 3");
         assertThat(post("resume", "back/out", "'after': 2").json().get("kept")).hasSize(1);
-        JsonNode keptPuts = post("resume", "back/in", "'after': 0").json().get("kept");
+        Answer writer = post("resume", "back/in", "'after': 0");
+        JsonNode keptPuts = writer.json().get("kept");
         assertThat(keptPuts.findValuesAsText("seq")).containsExactly("1", "2", "3");
         assertThat(keptPuts.get(2).get("step").asText())
                 .isEqualTo(put("back/in", 3, "'item 3'").field("step"));
 
-        assertThat(post("forget", "back/in", "'timeoutMs': 9000").status()).isEqualTo(200);
+        assertThat(post("forget", "back/in", "'generation': '" + writer.field("generation") + "'")
+                        .status())
+                .isEqualTo(200);
         assertThat(post("resume", "back/in", "'after': 0").field("nextSeq")).isEqualTo("1");
     }
 

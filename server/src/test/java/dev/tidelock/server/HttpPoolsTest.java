@@ -39,7 +39,6 @@ class HttpPoolsTest {
         var answer = at(entry).postLater("take", TAKE);
         completeTake();
         completeTake();
-        assertThat(leader.shard.lastOpening.generation()).isEqualTo(7);
         assertThat(answer.join().json().path("value").toString()).isEqualTo(LARGE.toString());
     }
 

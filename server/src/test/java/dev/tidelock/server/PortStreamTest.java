@@ -7,7 +7,6 @@ import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Open;
-import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
@@ -15,12 +14,7 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
-import dev.tidelock.server.api.Intakes;
 import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,39 +58,59 @@ class PortStreamTest {
     }
 
     @Test
-    void aResumeBeginsOnlyWhenEarlierRequestsCanNoLongerSeemNewer() throws Exception {
-        NettyChannelBuilder server =
-                NettyChannelBuilder.forTarget("dns:///" + member.self().address());
-        ManagedChannel channel = server.usePlaintext().build();
-        try {
-            for (int trial = 0; trial < 10; trial++) {
-                var call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
-                call.start(new ClientCall.Listener<>() {}, new Metadata());
-                Open.Builder open = Open.newBuilder().setPort("orders/in").setClient("c");
-                long sentNanos = System.nanoTime();
-                call.sendMessage(
-                        Request.newBuilder().setOpen(open.setResume(true)).build());
+    void aLibraryThatIsTooOldOrTooNewIsToldWhichReleaseItNeeds() throws Exception {
+        assertThat(errorOf(opening().setResume(true).setReconnects(true)).getMessage())
+                .contains("release 0.3.0 or later");
+        assertThat(errorOf(opening().setProtocol(2)).getMessage()).contains("upgrade the servers");
+        assertThat(shard.heard).isEmpty();
+    }
 
-                assertThat(shard.next()).isEqualTo("open orders/in c");
-                assertThat(System.nanoTime() - sentNanos).isGreaterThan(Intakes.UNSEEN_NANOS);
+    @Test
+    void aSessionOfAnotherClusterIsEnded() throws Exception {
+        Error error = errorOf(opening().setProtocol(1).setGeneration(7).setCluster("elsewhere"));
+
+        assertThat(error.getCode()).isEqualTo(Error.Code.OTHER_CLUSTER);
+        assertThat(shard.heard).isEmpty();
+    }
+
+    @Test
+    void aLibraryThatNamesNoClusterGetsAnotherGenerationFromEach() throws Exception {
+        long atHome = generationShownFor(7);
+        member.clusterId = "restored";
+
+        assertThat(generationShownFor(7)).isNotEqualTo(atHome).isEqualTo(7 ^ shard.lastOpening.mask());
+    }
+
+    private long generationShownFor(long generation) throws InterruptedException {
+        try (var stream = new RawStream(member.self().address(), opening().setReconnects(true), CallOptions.DEFAULT)) {
+            while (!shard.next().startsWith("open")) {
+                // The last stream's end.
             }
-        } finally {
-            channel.shutdownNow();
+            shard.answer(caller -> {
+                caller.joined(generation);
+                caller.opened(Operation.PUT, 1, 0);
+            });
+            return stream.next().getOpened().getGeneration();
+        }
+    }
+
+    private static Open.Builder opening() {
+        return Open.newBuilder().setPort("orders/in").setClient("c");
+    }
+
+    private Error errorOf(Open.Builder open) throws InterruptedException {
+        try (var stream = new RawStream(member.self().address(), open, CallOptions.DEFAULT)) {
+            return stream.next().getError();
         }
     }
 
     @Test
-    void soDoesAnErasureWhichAHalfCloseDoesNotOvertake() throws Exception {
-        for (int trial = 0; trial < 5; trial++) {
-            try (RawStream stream = open("orders/in")) {
-                long sentNanos = System.nanoTime();
-                stream.send(Request.newBuilder().setForget(true));
-                stream.halfClose();
+    void aHalfCloseDoesNotOvertakeAnErasure() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            stream.send(Request.newBuilder().setForget(true));
+            stream.halfClose();
 
-                assertThat(shard.next()).isEqualTo("forget");
-                assertThat(System.nanoTime() - sentNanos).isGreaterThan(Intakes.UNSEEN_NANOS);
-                assertThat(shard.next()).isEqualTo("close");
-            }
+            assertThat(List.of(shard.next(), shard.next())).containsExactly("forget", "close");
         }
     }
 

@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -34,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class StubMember implements Member, Directory {
     static final int SHARD = 1;
 
-    private static final int FORMER_SHARD = 2;
-
     /** The ports of the connector {@code orders}, as this server knows them. */
     final Map<String, Operation> known = new ConcurrentHashMap<>(Map.of("in", Operation.PUT, "out", Operation.TAKE));
     /** The same in the catalog. */
@@ -43,13 +39,7 @@ final class StubMember implements Member, Directory {
 
     final StubShard shard = new StubShard();
     final CompletableFuture<Boolean> doubted = new CompletableFuture<>();
-    /** For how long its copy says that it has held any generation. */
-    volatile long generationAgeNanos;
-
-    /** The same of its copy of the shard that the ports have left. */
-    volatile long formerAgeNanos;
-
-    volatile long longestWayNanos;
+    volatile String clusterId = "home";
     volatile boolean catalogAnswers = true;
     volatile @Nullable StubMember believedLeader = this;
 
@@ -108,17 +98,12 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
-    public LocalCopy copy(int id) {
-        return Reflection.newProxy(
-                LocalCopy.class,
-                (_, _, _) -> OptionalLong.of(id == FORMER_SHARD ? formerAgeNanos : generationAgeNanos));
+    public @Nullable LocalCopy copy(int id) {
+        return null;
     }
 
     @Override
     public Service service(String name, Service.Handler answers) {
-        if (name.equals("generations")) {
-            return (_, request, _) -> answers.handle(self.id(), request);
-        }
         handler.complete(answers);
         return (_, request, _) ->
                 Objects.requireNonNull(believedLeader).handler.join().handle(self.id(), request);
@@ -175,13 +160,8 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
-    public Set<Integer> recentShards(String connector, String port) {
-        return Set.of(FORMER_SHARD);
-    }
-
-    @Override
-    public long longestWayNanos() {
-        return longestWayNanos;
+    public String clusterId() {
+        return clusterId;
     }
 
     @Override

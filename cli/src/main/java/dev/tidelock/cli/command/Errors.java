@@ -72,7 +72,7 @@ final class Errors {
                 Failure.unknown(
                         message + "\n  `tidelock up` starts a local cluster; --cluster or TIDELOCK_CLUSTER names"
                                 + " another. One with TLS needs TIDELOCK_CA.");
-            case SUPERSEDED, FORGOTTEN, CLOSED, INTERNAL -> Failure.unknown(message);
+            case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, CLOSED, INTERNAL -> Failure.unknown(message);
         };
     }
 }

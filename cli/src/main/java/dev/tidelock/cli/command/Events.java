@@ -155,7 +155,8 @@ final class Events implements Callback, AutoCloseable {
         add(
                 switch (error.code()) {
                     case UNREACHABLE, CLOSED, INTERNAL -> new Unknown(seq, String.valueOf(error.getMessage()), false);
-                    case SUPERSEDED, FORGOTTEN -> new Unknown(seq, String.valueOf(error.getMessage()), true);
+                    case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER ->
+                        new Unknown(seq, String.valueOf(error.getMessage()), true);
                     default -> new Rejected(seq, error);
                 });
     }

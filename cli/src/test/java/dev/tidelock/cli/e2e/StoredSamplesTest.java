@@ -190,7 +190,10 @@ class StoredSamplesTest {
         List<Long> next = new ArrayList<>();
         for (String port : List.of("/in", "/out")) {
             ObjectNode request = request(name + port, "old", 0).without("seq");
-            next.add(call("resume", request).body().path("nextSeq").asLong());
+            next.add(call("resume", request.put("peek", true))
+                    .body()
+                    .path("nextSeq")
+                    .asLong());
         }
         return next;
     }

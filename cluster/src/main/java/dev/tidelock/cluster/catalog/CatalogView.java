@@ -26,8 +26,6 @@ public final class CatalogView {
     private final ConcurrentMap<Span, ByteString> deltas =
             CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
     private final Sightings sightings = new Sightings();
-    private final Whereabouts whereabouts = new Whereabouts();
-
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
@@ -37,7 +35,6 @@ public final class CatalogView {
 
     public CatalogView(Catalog stored) {
         catalog = stored;
-        whereabouts.note(stored);
     }
 
     /** {@link Catalog#EMPTY} until this server has found its cluster. */
@@ -47,10 +44,6 @@ public final class CatalogView {
 
     public Sightings sightings() {
         return sightings;
-    }
-
-    public Whereabouts whereabouts() {
-        return whereabouts;
     }
 
     public boolean known() {
@@ -150,7 +143,6 @@ public final class CatalogView {
                 return;
             }
             catalog = next;
-            whereabouts.note(next);
             woken = changed;
             changed = new CompletableFuture<>();
         }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -126,13 +125,6 @@ public final class Copy implements LocalCopy {
     @Override
     public long position() {
         return group().status().appliedIndex();
-    }
-
-    @Override
-    public OptionalLong ageNanos(String connector, long generation) {
-        OptionalLong since =
-                machine instanceof ShardMachine data ? data.heldSince(connector, generation) : OptionalLong.empty();
-        return since.stream().map(nanos -> EngineHost.nowNanos() - nanos).findAny();
     }
 
     /** An empty record carries the news like any other. */

@@ -118,22 +118,13 @@ final class ShardMachine implements StateMachine {
         return state.heapBytes();
     }
 
-    synchronized OptionalLong heldSince(String connector, long generation) {
-        return current().heldSince(connector, generation);
-    }
-
     @Override
-    public void apply(ByteBuffer record) {
-        apply(record, EngineHost.nowNanos());
-    }
-
-    @Override
-    public synchronized void apply(ByteBuffer record, long heldSinceNanos) {
+    public synchronized void apply(ByteBuffer record) {
         long total = appliedBytes + record.remaining();
         appliedBytes = total;
         byte kind = record.get();
         switch (kind) {
-            case ENGINE_RECORD -> applyEngineRecord(record, heldSinceNanos);
+            case ENGINE_RECORD -> applyEngineRecord(record);
             case FENCE_RECORD -> {
                 long stamp = record.getLong();
                 fences.put(StandardCharsets.UTF_8.decode(record).toString(), stamp);
@@ -179,7 +170,6 @@ final class ShardMachine implements StateMachine {
         used = !fences.isEmpty();
         backlog.clear();
         state = CommittedState.restore(snapshot, overflow);
-        state.date(EngineHost.nowNanos());
         installs = state.installs();
     }
 
@@ -238,25 +228,18 @@ final class ShardMachine implements StateMachine {
     }
 
     @SuppressWarnings("ReferenceEquality") // The very array that this copy appended.
-    private void applyEngineRecord(ByteBuffer record, long heldSinceNanos) {
+    private void applyEngineRecord(ByteBuffer record) {
         Turn own = ownTurns.poll();
         if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {
-            postpone(record.remaining(), heldSinceNanos, () -> state.applyOwn(own));
+            backlog.add(record.remaining(), () -> state.applyOwn(own));
         } else {
             ByteString bytes = UnsafeByteOperations.unsafeWrap(
                     record.array(), record.arrayOffset() + record.position(), record.remaining());
-            postpone(bytes.size(), heldSinceNanos, () -> state.apply(bytes));
+            backlog.add(bytes.size(), () -> state.apply(bytes));
         }
         if (ordered) {
             ordered = false;
             backlog.applyAll();
         }
-    }
-
-    private void postpone(long heldBytes, long heldSinceNanos, Runnable apply) {
-        backlog.add(heldBytes, () -> {
-            apply.run();
-            state.date(heldSinceNanos);
-        });
     }
 }

@@ -38,7 +38,7 @@ public final class Budget {
     /** A change of placement may gather the items of several full shards on one, for a while. */
     private static final int LIMITS_INHERITED = 3;
 
-    private static final int TOMBSTONE_BYTES = 48;
+    private static final int TOMBSTONE_BYTES = 104;
     private static final long SMALL_STEP_BYTES = 64 << 10;
     private static final long LEAST_STEP_BYTES = 4L * Limits.VALUE_BYTES;
 

@@ -253,6 +253,15 @@ public final class ClientLane extends Lane {
         }
     }
 
+    /** Runs the work now, or as soon as no round may yet settle this operation. */
+    void whenDecided(long seq, Runnable work) {
+        if (seq >= position() && (port.recovering || seq < cursor)) {
+            onceReleased.add(() -> whenDecided(seq, work));
+        } else {
+            work.run();
+        }
+    }
+
     void endSessions(Problem problem, String message) {
         List.copyOf(sessions).forEach(session -> session.fail(problem, message));
     }

@@ -14,19 +14,16 @@ import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.Operation;
 
 /**
- * Keeps out of one port what was sent before its client resumed or was erased. A stream shows its generation. A single
- * request shows the last that its server heard of, and is otherwise judged by its age.
+ * Keeps out of one port what was sent before its client resumed or was erased. {@link PortSession} asks it at each opening,
+ * and it only compares the generation that is shown with the name's.
  *
- * <p>An erasure begins a negative generation. A tombstone keeps the generation of a name that has no ledger, and another
- * keeps each that was replaced, so that a late attempt to begin it fails.
+ * <p>A resume begins a generation above 1, and an erasure an even negative one. Any other is <i>pristine</i>: the name has
+ * been neither resumed nor erased. A tombstone keeps the generation of a name that has no ledger, and another keeps each
+ * that was replaced, so that it cannot begin again.
  *
- * <p>Tombstones are pushed out in the order of their burial, which says nothing of their ages. So some are
- * <i>watermarks</i>: generations of nobody, which begin as they are buried. A watermark is newer than all that has gone,
- * and once any has, a name that the port does not know is in the oldest watermark that is left.
- *
- * <p>A stream has no age, so a watermark cannot judge it. Instead it <i>pins</i> its lane, which then keeps its generation
- * until a resume or an erasure. If such a stream finds its name in a watermark, one of those has happened. Sessions may
- * share a name, so pins are counted: a session's first stream adds one, and it is taken out if the session says that it leaves.
+ * <p>Tombstones are limited, so no generation that a client holds may rest on one. A resume or a stream <i>pins</i> the
+ * ledger, which then stays though nothing is settled. Whoever shows a generation for an unknown name has thus been ended.
+ * Sessions may share a name, so pins are counted: a session's first stream adds one, which it takes out if it leaves.
  */
 final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
@@ -45,34 +42,27 @@ final class Generations {
 
     /** Whether the session may open, given the generation {@linkplain #of(String) of} its name. If not, it has been ended. */
     boolean admit(PortSession session, String client, long current, Opening opening) {
-        long shown = opening.generation();
-        if (opening.resume() && shown != ANY_GENERATION && stored.tombstone(key(client, shown)) != null) {
-            dismiss(session, current, opening);
+        if (opening.resume() ? wasReplaced(client, opening.generation()) : !continues(opening, current)) {
+            dismiss(session, current);
             return false;
         }
-        if (opening.arrivedNanos().isPresent()) {
-            return admitSingle(session, current, opening);
-        }
-        if (!opening.resume() && !isPristine(current) && !continues(shown, current)) {
-            dismiss(session, current, opening);
-            return false;
-        }
-        if (!opening.resume() && StoredGenerations.isWatermark(current) && hasLostPin(current, opening)) {
-            session.fail(Problem.FORGOTTEN, "the client has been erased, or has resumed on another connection");
+        if (opening.generation() != current && !matches(opening.follows(), current)) {
+            session.tell(caller -> caller.outdated(current));
+            dismiss(session, current);
             return false;
         }
         return true;
     }
 
-    private boolean hasLostPin(long current, Opening opening) {
-        long shown = opening.generation();
-        return shown != ANY_GENERATION && shown != current && pins(opening, shown);
+    private boolean wasReplaced(String client, long generation) {
+        return generation != ANY_GENERATION && stored.tombstone(key(client, generation)) != null;
     }
 
     /** A reader that has not resumed pins nothing: it can double no item, and many are killed as they wait for their first. */
     boolean pins(Opening opening, long generation) {
-        return opening.arrivedNanos().isEmpty()
-                && (!isPristine(generation) || (opening.repeatsPuts() && port.operation() == Operation.PUT));
+        return opening.resume()
+                || (opening.kind().isStream() && generation != FIRST_GENERATION)
+                || (opening.kind() == Opening.Kind.REPEATING_STREAM && port.operation() == Operation.PUT);
     }
 
     boolean isPinned(ClientLane lane) {
@@ -85,55 +75,44 @@ final class Generations {
         }
     }
 
-    private boolean admitSingle(PortSession session, long current, Opening opening) {
-        boolean first = current == FIRST_GENERATION;
-        if (opening.generation() == current || (opening.resume() && (first || opening.follows() == current))) {
-            return true;
-        }
-        long bornNanos = first ? Long.MIN_VALUE : context.births.of(current);
-        if (opening.arrivedNanos().orElseThrow() >= bornNanos) {
-            session.askAgain(current, bornNanos, first);
-        } else if (context.births.isOwn(current)) {
-            session.fail(Problem.SUPERSEDED, Opening.IN_DOUBT);
-        } else {
-            session.endWith(caller -> caller.maybeSuperseded(current));
-        }
-        return false;
-    }
-
-    private static void dismiss(PortSession session, long current, Opening opening) {
-        if (current < 0 && !isPristine(current)) {
-            session.fail(
-                    opening.arrivedNanos().isPresent() ? Problem.SUPERSEDED : Problem.FORGOTTEN,
-                    "the client has been erased");
-        } else {
+    /** Ends a session that is not of its name's generation. */
+    static void dismiss(PortSession session, long current) {
+        if (current > FIRST_GENERATION) {
             session.fail(Problem.SUPERSEDED, "the client has resumed on another connection");
+        } else if (isPristine(current)) {
+            session.fail(Problem.FORGOTTEN, "the port does not know this generation of the client");
+        } else {
+            session.fail(Problem.FORGOTTEN, "the client has been erased");
         }
     }
 
-    /** Whether a stream that shows one generation belongs to the other. */
-    static boolean continues(long shown, long current) {
-        return shown == ANY_GENERATION || shown == current || (isPristine(shown) && isPristine(current));
+    /** Whether an opening that does not resume belongs to this generation. */
+    static boolean continues(Opening opening, long current) {
+        return matches(opening.generation(), current) || matches(opening.generation() ^ opening.mask(), current);
+    }
+
+    private static boolean matches(long shown, long current) {
+        return shown == ANY_GENERATION || shown == current || (shown == FIRST_GENERATION && isPristine(current));
     }
 
     /** Whether no resume or erasure of the name is known. */
     private static boolean isPristine(long generation) {
-        return generation == FIRST_GENERATION || StoredGenerations.isWatermark(generation);
+        return generation == FIRST_GENERATION || (generation < 0 && (generation & 1) == 1);
     }
 
     /** Gives an admitted session's lane its generation. Returns whether that ends the lane's other sessions. */
     boolean enter(ClientLane lane, long current, Opening opening) {
         long shown = opening.generation();
         if (opening.resume() && shown != current) {
-            long begun = shown == ANY_GENERATION ? unique() : shown;
-            begin(lane, begun, pins(opening, begun) ? 1 : 0);
+            begin(lane, shown == ANY_GENERATION ? unique() : shown, 1);
             return true;
         }
-        // A port that has been put back to before a generation learns it from the first session to come back.
-        long joined = continues(shown, current) ? current : shown;
+        boolean pinning = pins(opening, current);
+        // A generation of its own tells this use of the name from one after an erasure whose tombstone has gone.
+        long joined = pinning && current == FIRST_GENERATION ? -(unique() | 1) : current;
         long pins = stored.pins(lane.id);
         boolean uncounted = shown == ANY_GENERATION || pins == 0;
-        set(lane, joined, uncounted && pins(opening, joined) ? pins + 1 : pins);
+        set(lane, joined, uncounted && pinning ? pins + 1 : pins);
         return false;
     }
 
@@ -160,10 +139,7 @@ final class Generations {
             return of(lane);
         }
         Effect.Tombstone tombstone = stored.tombstone(key(client, ANY_GENERATION));
-        if (tombstone != null) {
-            return tombstone.generation();
-        }
-        return lane == null ? stored.ofStrangers() : FIRST_GENERATION;
+        return tombstone == null ? FIRST_GENERATION : tombstone.generation();
     }
 
     private void begin(ClientLane lane, long generation, long pins) {
@@ -172,7 +148,6 @@ final class Generations {
         if (replaced > FIRST_GENERATION) {
             bury(key(client, replaced), FIRST_GENERATION);
         }
-        context.births.noteOwn(generation);
         set(lane, generation, pins);
     }
 
@@ -194,12 +169,6 @@ final class Generations {
         }
         part.write(new Effect.Tombstone(port.store.index(), key, generation));
         part.account.countTombstones(stored.tombstones() - before);
-        if (stored.tombstones() >= ASSURED_TOMBSTONES / 2 && !stored.hasWatermarkInNewerHalf()) {
-            // It is written long before it is needed, so that it is then older than any fresh request.
-            long watermark = -(unique() | 1);
-            context.births.noteOwn(watermark);
-            bury(key("", watermark), watermark);
-        }
     }
 
     /** An even number. */

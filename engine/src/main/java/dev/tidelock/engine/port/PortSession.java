@@ -1,12 +1,11 @@
 package dev.tidelock.engine.port;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Journal;
@@ -43,6 +42,9 @@ public final class PortSession implements Session {
     /** The latest answers, unless the caller has been told something else since. */
     private @Nullable Answers gathering;
 
+    /** In place of the lane, if the session may only repeat. */
+    private @Nullable StaleRequest stale;
+
     private long ticket;
     private boolean pinned;
     private boolean announced;
@@ -66,6 +68,11 @@ public final class PortSession implements Session {
 
     public void open(PortEnd port, String client, Opening opening) {
         long current = port.generations.of(client);
+        ClientLane existing = port.existingLane(client);
+        if (existing != null && opening.kind() == Opening.Kind.OPERATION && !Generations.continues(opening, current)) {
+            stale = new StaleRequest(this, existing);
+            return;
+        }
         if (!port.generations.admit(this, client, current, opening)) {
             return;
         }
@@ -228,25 +235,11 @@ public final class PortSession implements Session {
     }
 
     public void fail(Problem problem, String message) {
-        endWith(listener -> listener.failed(problem, message));
-    }
-
-    void endWith(Consumer<Caller> lastWord) {
         end();
         tell(listener -> {
             caller = null;
-            lastWord.accept(listener);
+            listener.failed(problem, message);
         });
-    }
-
-    /** Ends a session that has not opened. A generation that is not {@code saved} is told once it is. */
-    void askAgain(long generation, long bornNanos, boolean saved) {
-        Caller listener = requireNonNull(caller);
-        if (saved) {
-            context.closing.add(() -> listener.askAgain(generation, bornNanos));
-        } else {
-            tell(_ -> listener.askAgain(generation, bornNanos));
-        }
     }
 
     void tell(Consumer<Caller> message) {
@@ -297,6 +290,9 @@ public final class PortSession implements Session {
     private void request(End.Kind kind, long seq, @Nullable Value value, long timeoutNanos) {
         endCatchingUp();
         if (lane == null) {
+            if (stale != null) {
+                stale.answer(kind, seq, LiveEnd.fingerprint(value));
+            }
             return;
         }
         if (lane.end.kind() != kind) {

@@ -52,7 +52,7 @@ record Remains(Operation operation, long generation, long done, long nextSeq, Lo
 
     /** Whether the stream is of a session that another has replaced, and so must not get that one's items. */
     boolean supersedes(Opening opening) {
-        return opening.arrivedNanos().isEmpty() && !Generations.continues(opening.generation(), generation);
+        return opening.kind().isStream() && !Generations.continues(opening, generation);
     }
 
     /** Picks one client's effects from those that describe a port. */

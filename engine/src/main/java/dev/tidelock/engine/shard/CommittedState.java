@@ -19,7 +19,6 @@ import dev.tidelock.model.Part;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A copy's committed state. */
@@ -59,21 +58,6 @@ public final class CommittedState implements ShardState {
     public void applyOwn(Turn turn) {
         requireNonNull(((TurnResult) turn).written()).replay(store::apply);
         spill.review(store, requireNonNull(turn.record()).size());
-    }
-
-    @Override
-    public void date(long nanos) {
-        store.births().date(nanos);
-    }
-
-    @Override
-    public OptionalLong heldSince(String connector, long generation) {
-        boolean held = store.births().isAmongLatest(generation)
-                || store.parts().stream()
-                        .filter(part -> part.part().connector().equals(connector))
-                        .flatMap(part -> part.ends().stream())
-                        .anyMatch(end -> end.generations().holds(generation));
-        return held ? store.births().dateOf(generation) : OptionalLong.empty();
     }
 
     @Override

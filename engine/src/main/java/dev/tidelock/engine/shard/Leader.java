@@ -135,7 +135,6 @@ final class Leader implements Engine {
 
     private void listen(long nowNanos) {
         context.nowNanos = nowNanos;
-        context.births.date(nowNanos);
         context.timers.start(nowNanos);
         context.links.deliver(nowNanos);
     }

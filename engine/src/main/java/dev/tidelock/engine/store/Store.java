@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class Store {
     private final int shard;
     private final Map<Long, PartStore> parts = new LinkedHashMap<>();
-    private final Births births = new Births();
     private @Nullable PartStore selected;
     private long stepLimit;
     private long installs;
@@ -36,10 +35,6 @@ public final class Store {
     /** Counts the parts that were installed in this object, and those that have been filled. It is not saved. */
     public long installs() {
         return installs;
-    }
-
-    public Births births() {
-        return births;
     }
 
     public Collection<PartStore> parts() {
@@ -77,31 +72,14 @@ public final class Store {
                         : 0;
                 requireNonNull(selected).apply(effect);
             }
-            case Effect.Generation next -> {
-                if (!generationsAt(next.end()).holds(next.generation())) {
-                    births.note(next.generation());
-                }
-                requireNonNull(selected).apply(effect);
-            }
-            case Effect.Tombstone stone -> {
-                if (!generationsAt(stone.end()).isOfLedger(stone.generation())) {
-                    births.note(stone.generation());
-                }
-                requireNonNull(selected).apply(effect);
-            }
             default -> requireNonNull(selected).apply(effect);
         }
-    }
-
-    private StoredGenerations generationsAt(int end) {
-        return requireNonNull(selected).ends().get(end).generations();
     }
 
     /** A copy that shares only immutable objects with this store. */
     public Store copy() {
         Store copy = new Store(shard);
         describe(copy::apply);
-        copy.births.replaceWith(births);
         return copy;
     }
 

@@ -2,7 +2,6 @@ package dev.tidelock.engine.turn;
 
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.link.Links;
-import dev.tidelock.engine.store.Births;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.store.Store;
 import java.util.ArrayDeque;
@@ -22,7 +21,6 @@ public final class Context {
     private static final int LINGERING_BYTES = 64 << 10;
 
     public final Journal journal;
-    public final Births births;
     public final Links links;
     public final Timers timers = new Timers();
 
@@ -74,8 +72,6 @@ public final class Context {
         this.shard = store.shard();
         this.term = term;
         this.journal = new Journal(store);
-        this.births = store.births();
-        births.date(nowNanos);
         this.links = new Links(store.shard(), term, listener, peer -> host.suspects(peer));
         this.firing = new Firing(() -> host, journal);
 

@@ -16,7 +16,7 @@ public enum Failure {
     REFUSED(409, Status.Code.FAILED_PRECONDITION, Error.Code.BAD_REQUEST),
     GONE(410, Status.Code.OUT_OF_RANGE, Error.Code.GONE),
     FORGOTTEN(410, Status.Code.OUT_OF_RANGE, Error.Code.FORGOTTEN),
-    STALE(412, Status.Code.ABORTED, Error.Code.SUPERSEDED),
+    STALE(412, Status.Code.ABORTED, Error.Code.OTHER_CLUSTER),
     TOO_LARGE(413, Status.Code.INVALID_ARGUMENT, Error.Code.TOO_LARGE),
     CONFLICT(422, Status.Code.FAILED_PRECONDITION, Error.Code.CONFLICT),
     TOO_MANY(429, Status.Code.RESOURCE_EXHAUSTED, Error.Code.TOO_MANY),

@@ -4,11 +4,11 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.AnswerBudget;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.Intakes;
 import dev.tidelock.server.api.Liveness;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
@@ -72,7 +72,6 @@ final class PortStream extends ServerCall.Listener<Request> {
     /** How long it has waited for memory in all, since it last skipped. */
     private long heldNanos;
 
-    private boolean pausing;
     private boolean skipping;
     private boolean reconnects;
     private boolean awaitingReader;
@@ -116,23 +115,6 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onMessage(Request request) {
-        pausing = request.getForget() || request.getOpen().getResume();
-        if (pausing) {
-            afterPause(() -> {
-                pausing = false;
-                handle(request);
-            });
-        } else {
-            handle(request);
-        }
-    }
-
-    /** A generation begins only when the client's earlier HTTP requests can no longer seem newer. */
-    private void afterPause(Runnable action) {
-        var _ = thread.schedule(action, Intakes.UNSEEN_NANOS, TimeUnit.NANOSECONDS);
-    }
-
-    private void handle(Request request) {
         if (ending || pass == null) {
             return;
         }
@@ -159,7 +141,13 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (!request.hasOpen()) {
             throw Failure.BAD_REQUEST.because("the first request of a stream must have `open`");
         }
-        return request.getOpen();
+        Open open = request.getOpen();
+        // What comes with `open` was sent before any generation was heard of, so it cannot join whichever is current.
+        boolean acts =
+                request.getPutsCount() + request.getTakesCount() > 0 || request.getDone() != 0 || request.getForget();
+        return acts && !open.getResume() && open.getGeneration() == Opening.ANY_GENERATION
+                ? open.toBuilder().setGeneration(Opening.FIRST_GENERATION).build()
+                : open;
     }
 
     private void openFeed(PortClient admitted, Open open) {
@@ -430,10 +418,6 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onHalfClose() {
-        if (pausing) {
-            afterPause(this::onHalfClose);
-            return;
-        }
         // Node half-closes a stream on its way to cancelling it.
         endSession(!reconnects);
         onReady();

@@ -74,6 +74,10 @@ final class PortBody {
         return has(name) ? number(name) : otherwise;
     }
 
+    boolean flag(String name) {
+        return has(name) && (Boolean) required(name);
+    }
+
     private Object required(String name) {
         Object value = fields.get(name);
         if (value == null) {
@@ -88,6 +92,8 @@ final class PortBody {
             case "valueBase64" ->
                 UnsafeByteOperations.unsafeWrap(requireString(parser, name).getBinaryValue());
             case "port", "client" -> name(parser, name, body);
+            case "generation" -> generation(parser);
+            case "peek" -> requireBoolean(parser, name);
             default -> wholeNumber(parser, name);
         };
     }
@@ -109,6 +115,18 @@ final class PortBody {
             throw bad("the " + field + " name has half of a surrogate pair");
         }
         return name;
+    }
+
+    /** No generation is a number, so one is answered like any other that is not the current one. */
+    private static String generation(JsonParser parser) throws IOException {
+        return (parser.currentToken().isNumeric() ? parser : requireString(parser, "generation")).getText();
+    }
+
+    private static boolean requireBoolean(JsonParser parser, String name) throws IOException {
+        if (!parser.currentToken().isBoolean()) {
+            throw bad("the field '" + name + "' must be true or false");
+        }
+        return parser.getBooleanValue();
     }
 
     private static JsonParser requireString(JsonParser parser, String name) {

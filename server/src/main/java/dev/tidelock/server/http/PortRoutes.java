@@ -11,22 +11,20 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.Takes;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.Intakes;
-import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.Pass;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The HTTP methods of a port. Each is translated to a request of the gRPC protocol, and its response back. */
@@ -37,14 +35,13 @@ final class PortRoutes {
     private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
     private static final long KEPT_PER_PAGE = 20;
 
-    /** A request seems older than it is by the kernel's coarse clock and by queues, besides its server's distance from the leader. */
-    private static final long DOUBT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final SecureRandom GENERATIONS = new SecureRandom();
 
     private static final Map<String, Method> METHODS = Map.of(
             "put", new Method(Call::put, "seq", "done", "value", "valueBase64"),
             "take", new Method(Call::take, "seq", "done"),
             "done", new Method(Call::done, "done"),
-            "resume", new Method(Call::resume, "after"),
+            "resume", new Method(Call::resume, "after", "peek"),
             "forget", new Method(Call::forget));
 
     private final Forwarder forwarder;
@@ -54,12 +51,12 @@ final class PortRoutes {
         Method(Function<Call, CompletableFuture<Reply>> body, String... fields) {
             this(
                     body,
-                    Stream.concat(Stream.of("port", "client", "timeoutMs"), Stream.of(fields))
+                    Stream.concat(Stream.of("port", "client", "generation", "timeoutMs"), Stream.of(fields))
                             .toList());
         }
     }
 
-    record Resumed(String operation, long nextSeq, long done, List<Kept> kept) {}
+    record Resumed(String operation, String generation, long nextSeq, long done, List<Kept> kept) {}
 
     record Kept(long seq, @JsonUnwrapped Outcome outcome) {}
 
@@ -72,7 +69,7 @@ final class PortRoutes {
         return METHODS.keySet();
     }
 
-    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, Receipt receipt, Asker asker) {
+    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, Asker asker) {
         Method method = Objects.requireNonNull(METHODS.get(name));
         var fields = new PortBody(body, method.fields());
         String connector = fields.text("port").split("/", 2)[0];
@@ -82,7 +79,7 @@ final class PortRoutes {
                     "this server holds too many requests for the connector; send it again later");
         }
         try {
-            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, receipt, asker));
+            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, asker));
             var _ = reply.whenComplete((_, _) -> budget.endWait(connector, bytes));
             return reply;
         } catch (RuntimeException e) {
@@ -91,13 +88,13 @@ final class PortRoutes {
         }
     }
 
-    private record Call(Forwarder forwarder, PortBody body, Pass pass, Receipt receipt, Asker asker) {
+    private record Call(Forwarder forwarder, PortBody body, Pass pass, Asker asker) {
         CompletableFuture<Reply> put() {
             boolean opaque = body.has("valueBase64");
             if (opaque && body.has("value")) {
                 throw Failure.BAD_REQUEST.because("give either 'value' or 'valueBase64', not both");
             }
-            return operate(request(false)
+            return operate(request()
                     .addPuts(Puts.newBuilder()
                             .setFirstSeq(body.number("seq"))
                             .addValues(body.bytes(opaque ? "valueBase64" : "value"))
@@ -105,61 +102,49 @@ final class PortRoutes {
         }
 
         CompletableFuture<Reply> take() {
-            return operate(request(false)
+            return operate(request()
                     .addTakes(Takes.newBuilder().setFirstSeq(body.number("seq")).setCount(1)));
         }
 
         CompletableFuture<Reply> done() {
             long done = body.number("done");
             return Cancellable.map(
-                    carry(request(false).setDone(done).setPing(true)),
+                    carry(request().setDone(done).setPing(true)),
                     response -> Reply.json(
                             200,
                             Map.of("done", Math.max(done, response.getOpened().getDone()))));
         }
 
         CompletableFuture<Reply> forget() {
-            return newGeneration(() -> Cancellable.recover(
-                    Cancellable.map(carry(request(false).setForget(true)), _ -> forgotten()),
+            return Cancellable.recover(
+                    Cancellable.map(carry(request().setForget(true)), _ -> forgotten()),
                     Failure.FORGOTTEN,
-                    _ -> forgotten()));
+                    _ -> forgotten());
         }
 
         CompletableFuture<Reply> resume() {
+            Open.Builder open = name();
+            if (!body.flag("peek")) {
+                open.setResume(true).setGeneration(GENERATIONS.nextLong(Opening.FIRST_GENERATION + 1, Long.MAX_VALUE));
+            }
             return Cancellable.compose(
-                    newGeneration(() -> carry(request(true))), response -> later().page(response.getOpened()));
-        }
-
-        /** Keeps a generation's beginning clear of any doubt about the ages of the client's last request and its next. */
-        private <T> CompletableFuture<T> newGeneration(Supplier<CompletableFuture<T>> begin) {
-            return Cancellable.compose(
-                    Cancellable.compose(pause(Intakes.UNSEEN_NANOS), _ -> begin.get()),
-                    result -> Cancellable.map(pause(DOUBT_NANOS + forwarder.longestWayNanos()), _ -> result));
-        }
-
-        private CompletableFuture<Boolean> pause(long nanos) {
-            var over = new CompletableFuture<Boolean>();
-            var _ = asker.thread().schedule(() -> over.complete(true), nanos, TimeUnit.NANOSECONDS);
-            return over;
+                    carry(Request.newBuilder().setOpen(body.has("generation") ? withGeneration(open) : open)),
+                    response -> page(response.getOpened(), Generation.textOf(response.getOpened())));
         }
 
         /** A `done` may take some of the page away before it is read. Then all is read again. */
-        private CompletableFuture<Reply> page(Opened opened) {
+        private CompletableFuture<Reply> page(Opened opened, String generation) {
             long first = Math.max(opened.getDone(), body.number("after", 0)) + 1;
             long count = Math.min(KEPT_PER_PAGE, opened.getNextSeq() - first);
             if (count <= 0) {
-                return CompletableFuture.completedFuture(resumed(opened, Response.getDefaultInstance()));
+                return CompletableFuture.completedFuture(resumed(opened, generation, Response.getDefaultInstance()));
             }
             var recall = Recall.newBuilder().setFirstSeq(first).setCount((int) count);
             return Cancellable.compose(
-                    carry(request(false).setRecall(recall)),
+                    carry(Request.newBuilder().setOpen(name()).setRecall(recall)),
                     kept -> kept.getNotCompletedList().stream().noneMatch(NotCompleted::hasRejected)
-                            ? CompletableFuture.completedFuture(resumed(opened, kept))
-                            : later().page(kept.getOpened()));
-        }
-
-        private Call later() {
-            return new Call(forwarder, body, pass, Receipt.now(), asker);
+                            ? CompletableFuture.completedFuture(resumed(opened, generation, kept))
+                            : page(kept.getOpened(), generation));
         }
 
         private CompletableFuture<Reply> operate(Request.Builder request) {
@@ -171,17 +156,24 @@ final class PortRoutes {
                     cause -> reply(Outcome.unknown(cause.getMessage())));
         }
 
-        private Request.Builder request(boolean resume) {
-            return Request.newBuilder()
-                    .setOpen(Open.newBuilder()
-                            .setPort(body.text("port"))
-                            .setClient(body.text("client"))
-                            .setResume(resume));
+        private Request.Builder request() {
+            return Request.newBuilder().setOpen(withGeneration(name()));
+        }
+
+        private Open.Builder name() {
+            return Open.newBuilder().setPort(body.text("port")).setClient(body.text("client"));
+        }
+
+        private Open.Builder withGeneration(Open.Builder open) {
+            Generation shown =
+                    body.has("generation") ? Generation.parse(body.text("generation")) : Generation.NEVER_RESUMED;
+            open.setCluster(shown.cluster());
+            return open.getResume() ? open.setFollows(shown.number()) : open.setGeneration(shown.number());
         }
 
         private CompletableFuture<Response> carry(Request.Builder request) {
             long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
-            return forwarder.carry(request.build(), pass.grants(), receipt, Duration.ofMillis(timeoutMillis), asker);
+            return forwarder.carry(request.build(), pass.grants(), Duration.ofMillis(timeoutMillis), asker);
         }
 
         private static Reply reply(Outcome outcome) {
@@ -192,12 +184,12 @@ final class PortRoutes {
             return Reply.json(200, Map.of("forgotten", true));
         }
 
-        private static Reply resumed(Opened opened, Response kept) {
+        private static Reply resumed(Opened opened, String generation, Response kept) {
             List<Kept> outcomes = Outcome.of(kept).entrySet().stream()
                     .map(entry -> new Kept(entry.getKey(), entry.getValue()))
                     .toList();
             String operation = opened.getIsPutPort() ? "put" : "take";
-            return Reply.json(200, new Resumed(operation, opened.getNextSeq(), opened.getDone(), outcomes));
+            return Reply.json(200, new Resumed(operation, generation, opened.getNextSeq(), opened.getDone(), outcomes));
         }
     }
 }

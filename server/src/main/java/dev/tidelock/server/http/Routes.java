@@ -78,9 +78,7 @@ public final class Routes {
             guarded(
                     "/v1/" + name,
                     POST,
-                    pass -> acting(
-                            PortRoutes.BODY_BYTES,
-                            (body, receipt, asker) -> ports.call(name, body, pass, receipt, asker)));
+                    pass -> acting(PortRoutes.BODY_BYTES, (body, _, asker) -> ports.call(name, body, pass, asker)));
         }
         for (String name : admin.methods()) {
             Set<HttpMethod> methods = name.equals("status") ? Set.of(HttpMethod.GET, HttpMethod.POST) : POST;

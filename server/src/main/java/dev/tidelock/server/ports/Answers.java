@@ -1,18 +1,15 @@
 package dev.tidelock.server.ports;
 
-import com.google.common.math.LongMath;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.engine.Caller;
-import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
-import io.netty.util.concurrent.Ticker;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +25,9 @@ final class Answers implements Caller {
     private final Metrics.Outcomes outcomes;
     /** What {@code opened} says of the cluster. */
     private final Opened venue;
+
+    /** See {@link Handshake#mask}. */
+    private final long mask;
 
     private final Consumer<Response> sink;
     private final Runs runs = new Runs();
@@ -49,13 +49,15 @@ final class Answers implements Caller {
     private long doneAsked;
     private long doneAwaited;
     private long generation;
+    private long generationToFollow;
     private long timedSeq;
     private long timedSinceNanos;
 
-    Answers(Leadership leadership, Metrics.Outcomes outcomes, Opened venue, Consumer<Response> sink) {
+    Answers(Leadership leadership, Metrics.Outcomes outcomes, Opened venue, long mask, Consumer<Response> sink) {
         this.leadership = leadership;
         this.outcomes = outcomes;
         this.venue = venue;
+        this.mask = mask;
         this.sink = sink;
     }
 
@@ -79,25 +81,12 @@ final class Answers implements Caller {
 
     @Override
     public void joined(long current) {
-        generation = current;
+        generation = current ^ mask;
     }
 
     @Override
-    public void askAgain(long current, long bornNanos) {
-        long ageNanos =
-                Math.max(0, LongMath.saturatedSubtract(Ticker.systemTicker().nanoTime(), bornNanos));
-        urgentResponse(0)
-                .setError(Failure.SUPERSEDED.error(Opening.IN_DOUBT).toBuilder()
-                        .setGeneration(current)
-                        .setGenerationAgeNanos(ageNanos));
-        failed = true;
-    }
-
-    @Override
-    public void maybeSuperseded(long current) {
-        urgentResponse(0)
-                .setError(Failure.SUPERSEDED.error(Opening.IN_DOUBT).toBuilder().setOnlyAfter(current));
-        failed = true;
+    public void outdated(long current) {
+        generationToFollow = current;
     }
 
     @Override
@@ -151,7 +140,7 @@ final class Answers implements Caller {
 
     @Override
     public void failed(Problem problem, String message) {
-        urgentResponse(0).setError(failure(problem).error(message));
+        urgentResponse(0).setError(failure(problem).error(message).toBuilder().setGeneration(generationToFollow));
         failed = true;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.server.ports;
 
+import com.google.common.collect.ImmutableSet;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
@@ -10,8 +11,6 @@ import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +24,8 @@ final class Errand {
     private static final long FIRST_PAUSE_MILLIS = 5;
     private static final long LONGEST_PAUSE_MILLIS = 100;
 
-    /** How often a generation is asked for in hope of a quicker answer. */
-    private static final int MOST_OFFERS = 8;
+    private static final ImmutableSet<Error.Code> ENDED_GENERATION =
+            ImmutableSet.of(Error.Code.SUPERSEDED, Error.Code.FORGOTTEN);
 
     private static final Duration WITHDRAWAL_PATIENCE = Duration.ofMillis(Integer.MAX_VALUE);
 
@@ -41,8 +40,11 @@ final class Errand {
     private final EventExecutor thread;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
 
-    /** Where the port has been since the request came. */
-    private final Set<Integer> shards = new HashSet<>(2);
+    /** Whether it is a resume that does not say which generation it replaces. */
+    private final boolean resumesAny;
+
+    /** Whether this server had just stood still when it read the request, which its client may have given up. */
+    private final boolean readOnWaking;
 
     private Commission commission;
     private @Nullable CompletableFuture<Delivery> attempt;
@@ -50,8 +52,6 @@ final class Errand {
     private int attemptsEnded;
     private int roomBytes = Asker.SMALL_ANSWER_BYTES;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
-    private long sentNanos;
-    private int offers;
     private boolean everSent;
     private boolean mayHaveHappened;
     private String obstacle = "the catalog did not answer";
@@ -64,6 +64,9 @@ final class Errand {
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
         this.asker = asker;
         this.thread = asker.thread();
+        this.resumesAny =
+                commission.client().resume() && commission.client().open().getFollows() == Opening.ANY_GENERATION;
+        this.readOnWaking = !forwarder.isLive();
     }
 
     CompletableFuture<Response> start() {
@@ -109,8 +112,6 @@ final class Errand {
     }
 
     private void send(Route route) {
-        shards.add(route.shard());
-        ports.otherShard(commission.client()).ifPresent(shards::add);
         Server leader = ports.leader(route.shard());
         if (leader == null) {
             obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach";
@@ -123,7 +124,6 @@ final class Errand {
         }
         obstacle = "server " + leader.id() + ", which runs the port, did not answer in time";
         long remaining = remainingNanos();
-        sentNanos = System.nanoTime();
         CompletableFuture<Delivery> sent = forwarder.ask(
                 leader,
                 route,
@@ -164,10 +164,11 @@ final class Errand {
                 ports.doubtRoutes();
             }
             retry(obstacle);
-        } else if (response.getError().getOnlyAfter() != Opening.ANY_GENERATION) {
-            appeal(response.getError(), response.getError().getOnlyAfter());
-        } else if (response.getError().getGeneration() != Opening.ANY_GENERATION) {
-            askAgain(response.getError());
+        } else if (resumesAny && response.getError().getGeneration() != Opening.ANY_GENERATION) {
+            resumeAfter(response.getError().getGeneration());
+        } else if (!response.hasOpened()
+                && ENDED_GENERATION.contains(response.getError().getCode())) {
+            stale(Failure.exception(response.getError()));
         } else if (response.hasError()) {
             ApiException error = Failure.exception(response.getError());
             boolean unserved = error.failure() == Failure.NOT_FOUND || error.failure() == Failure.WRONG_DIRECTION;
@@ -186,11 +187,6 @@ final class Errand {
         } else if (!commission.withdraws() && !(delivery.isWhole() && tryHold(delivery.bytes()))) {
             fetchWithRoom(delivery);
         } else {
-            if (!commission.withdraws()) {
-                forwarder
-                        .generations()
-                        .learn(commission.client(), response.getOpened().getGeneration());
-            }
             result.complete(response);
         }
     }
@@ -200,10 +196,9 @@ final class Errand {
                 || asker.room().tryHold(commission.client().connector(), answerBytes);
     }
 
-    /** The outcome is kept, so a repeat in the same generation gets it. */
+    /** The outcome is kept, so a repeat gets it. */
     private void fetchWithRoom(Delivery tooLarge) {
         roomBytes = tooLarge.bytes() + SLACK_BYTES;
-        commission = commission.inGeneration(tooLarge.response().getOpened().getGeneration());
         noteUnanswered();
         locate();
     }
@@ -212,53 +207,38 @@ final class Errand {
         mayHaveHappened = true;
     }
 
-    /** The generation had its age at some time between the question and now. Only the later time proves anything. */
-    private void askAgain(Error offer) {
-        forwarder.generations().learn(commission.client(), offer.getGeneration());
-        long ageNanos = System.nanoTime() - commission.arrivedNanos();
-        long mayBeNanos = sentNanos - commission.arrivedNanos();
-        if (ageNanos <= offer.getGenerationAgeNanos()) {
-            commission = commission.after(offer.getGeneration());
-            locate();
-        } else if (mayBeNanos <= offer.getGenerationAgeNanos() && ++offers < MOST_OFFERS) {
-            locate();
+    /** Only this second step ends the name's sessions, so a try that was held on its way to the leader ends none. */
+    private void resumeAfter(long generation) {
+        if (readOnWaking || !forwarder.isLive()) {
+            result.completeExceptionally(Failure.UNAVAILABLE.because(
+                    "this server stood still, and the client may have resumed elsewhere meanwhile; send it again"));
         } else {
-            appeal(offer, offer.getGeneration());
+            commission = commission.following(generation);
+            locate();
         }
     }
 
-    /** The leader could not show that the generation is older than the request. Another copy may. */
-    private void appeal(Error doubt, long generation) {
-        forwarder.generations().learn(commission.client(), generation);
-        obstacle = doubt.getMessage();
-        shards.addAll(ports.recentShards(commission.client()));
-        var _ = forwarder
-                .precedes(generation, commission, shards)
-                .thenAcceptAsync(
-                        older -> {
-                            if (older) {
-                                commission = commission.after(generation);
-                                locate();
-                            } else {
-                                result.completeExceptionally(Failure.UNAVAILABLE.because(doubt.getMessage()));
-                            }
-                        },
-                        thread);
+    /** The request is not of its name's generation, and this try did nothing. */
+    private void stale(ApiException cause) {
+        boolean mayHaveErased = mayHaveHappened && commission.batch().request().getForget();
+        if (mayHaveErased && cause.failure() == Failure.FORGOTTEN) {
+            result.completeExceptionally(cause);
+        } else if (resumesAny) {
+            result.completeExceptionally(Failure.UNAVAILABLE.because(cause.getMessage()));
+        } else {
+            boolean foreign = Handshake.isOfOtherCluster(commission.client().open(), ports.clusterId());
+            failed(Failure.STALE.because((foreign ? Handshake.OTHER_CLUSTER : cause.getMessage())
+                    + ". Send the 'generation' that the latest /v1/resume gave. To take the name over, call /v1/resume"
+                    + " without one, and go on from its 'nextSeq'"));
+        }
     }
 
     private void failed(ApiException error) {
         switch (error.failure()) {
             case UNAVAILABLE -> retry(error.getMessage());
-            case SUPERSEDED -> {
-                forwarder.generations().forget(commission.client());
-                result.completeExceptionally(Failure.UNAVAILABLE.because(error.getMessage()));
-            }
-            case FORGOTTEN -> {
-                forwarder.generations().forget(commission.client());
-                result.completeExceptionally(error);
-            }
+            case SUPERSEDED -> result.completeExceptionally(Failure.UNAVAILABLE.because(error.getMessage()));
             // These say that nothing was done, which an earlier try may have made untrue.
-            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN, GONE ->
+            case NOT_FOUND, TOO_MANY, WRONG_DIRECTION, FORBIDDEN, GONE, STALE ->
                 result.completeExceptionally(mayHaveHappened ? Failure.UNAVAILABLE.because(error.getMessage()) : error);
             default -> result.completeExceptionally(error);
         }

@@ -11,14 +11,11 @@ import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
-import dev.tidelock.server.api.Receipt;
 import dev.tidelock.server.security.Grants;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Has single requests answered by whichever server leads their port's shard. */
 public final class Forwarder {
@@ -26,30 +23,21 @@ public final class Forwarder {
     private final String self;
     private final Network network;
     private final Service service;
-    private final @Nullable Seniors seniors;
-    private final KnownGenerations generations = new KnownGenerations();
 
     public Forwarder(Ports ports, Member member, Network network) {
-        this(ports, member.self().id(), network, new Seniors(member), handler -> member.service("ports.v2", handler));
+        this(ports, member.self().id(), network, handler -> member.service("ports.v3", handler));
     }
 
-    private Forwarder(
-            Ports ports,
-            String self,
-            Network network,
-            @Nullable Seniors seniors,
-            Function<Service.Handler, Service> services) {
+    private Forwarder(Ports ports, String self, Network network, Function<Service.Handler, Service> services) {
         this.ports = ports;
         this.network = network;
         this.self = self;
-        this.seniors = seniors;
         service = services.apply((_, request) -> serve(request));
     }
 
     /** One that takes every leader for another server, and serves what it forwards. */
     public static Forwarder toItself(Ports ports, Network network) {
-        return new Forwarder(
-                ports, "", network, null, handler -> (server, request, _) -> handler.handle(server, request));
+        return new Forwarder(ports, "", network, handler -> (server, request, _) -> handler.handle(server, request));
     }
 
     /**
@@ -60,20 +48,17 @@ public final class Forwarder {
      * <p>The result answers each operation. It fails with {@link Failure#UNAVAILABLE} if the outcome is unknown
      * shortly after the timeout, and with any other failure only if the request changed nothing.
      */
-    public CompletableFuture<Response> carry(
-            Request asked, Grants grants, Receipt receipt, Duration timeout, Asker asker) {
+    public CompletableFuture<Response> carry(Request asked, Grants grants, Duration timeout, Asker asker) {
         Request request = withDirection(asked);
         PortClient client = PortClient.admit(request.getOpen(), grants);
         var batch = new Batch(request, client);
         if (!batch.rejected().isEmpty()) {
             throw Failure.exception(batch.rejected().getFirst().getRejected());
         }
-        Commission commission =
-                Commission.of(client, batch, receipt.arrivedNanos()).after(generations.before(receipt, client));
-        var errand = new Errand(this, ports, commission, timeout, asker);
+        var errand = new Errand(this, ports, Commission.of(client, batch), timeout, asker);
         CompletableFuture<Response> result = errand.start();
         var _ = result.whenComplete((_, _) -> {
-            if (result.isCancelled() && network.liveness().isLive()) {
+            if (result.isCancelled() && isLive()) {
                 errand.withdraw();
             }
         });
@@ -89,20 +74,8 @@ public final class Forwarder {
                 .build();
     }
 
-    /** So much later than this server, another may hear from a leader. */
-    public long longestWayNanos() {
-        return ports.longestWayNanos();
-    }
-
-    KnownGenerations generations() {
-        return generations;
-    }
-
-    /** Whether a copy of one of the shards held the generation before the request came. */
-    CompletableFuture<Boolean> precedes(long generation, Commission commission, Collection<Integer> shards) {
-        return seniors == null
-                ? CompletableFuture.completedFuture(false)
-                : seniors.held(shards, commission.client().connector(), generation, commission.arrivedNanos());
+    boolean isLive() {
+        return network.liveness().isLive();
     }
 
     /** One try at one server. If that is this one, the response shares its values with the shard, and needs no room yet. */

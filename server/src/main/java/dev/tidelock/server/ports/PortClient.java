@@ -4,7 +4,6 @@ import com.google.common.base.CharMatcher;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.cluster.Directory.Route;
-import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.security.Grants;
@@ -20,10 +19,7 @@ public record PortClient(
         String port,
         String client,
         @Nullable Operation operation,
-        boolean resume,
-        long generation,
-        long follows,
-        boolean reconnects,
+        Open open,
         Grants grants,
         boolean mayPut,
         boolean mayTake) {
@@ -38,9 +34,7 @@ public record PortClient(
         String address = open.getPort();
         requireName("port", address, PORT_LENGTH);
         requireName("client", open.getClient(), CLIENT_LENGTH);
-        if (open.getResume() && (open.getGeneration() < 0 || open.getGeneration() == Opening.FIRST_GENERATION)) {
-            throw Failure.BAD_REQUEST.because("a new generation must be from 2 to " + Long.MAX_VALUE);
-        }
+        Handshake.check(open);
         int slash = address.indexOf('/');
         if (slash <= 0 || slash == address.length() - 1) {
             throw Failure.BAD_REQUEST.because("the port '" + address + "' is not of the form CONNECTOR/PORT");
@@ -59,10 +53,7 @@ public record PortClient(
                 address.substring(slash + 1),
                 open.getClient(),
                 operation(open),
-                open.getResume(),
-                open.getGeneration(),
-                open.getFollows(),
-                open.getReconnects(),
+                open,
                 grants,
                 mayPut,
                 mayTake);
@@ -76,6 +67,10 @@ public record PortClient(
             return open.getAcceptsFeeds() ? Operation.TAKE : null;
         }
         return open.getIsPutPort() ? Operation.PUT : Operation.TAKE;
+    }
+
+    boolean resume() {
+        return open.getResume();
     }
 
     boolean fits(Route route) {

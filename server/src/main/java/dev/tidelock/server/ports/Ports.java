@@ -7,6 +7,7 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Venue;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
@@ -14,9 +15,6 @@ import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -122,19 +120,18 @@ public final class Ports {
      * @param thread the one thread that uses the session and hears its responses; it is the caller's
      */
     public @Nullable ShardSession open(PortClient client, Route route, Executor thread, Consumer<Response> listener) {
-        return open(client, OptionalLong.empty(), route, thread, listener);
+        boolean repeatsPuts = client.open().getReconnects() && client.operation() != Operation.TAKE;
+        return open(client, repeatsPuts ? Opening.Kind.REPEATING_STREAM : Opening.Kind.STREAM, route, thread, listener);
     }
 
-    /** For a single request that reached the cluster at that time. */
     @Nullable
-    ShardSession open(
-            PortClient client, OptionalLong arrivedNanos, Route route, Executor thread, Consumer<Response> listener) {
+    ShardSession open(PortClient client, Opening.Kind kind, Route route, Executor thread, Consumer<Response> listener) {
         Leadership leadership = member.leadership(route.shard());
         if (leadership == null) {
             return null;
         }
         var session = new ShardSession(this, client, route, leadership, thread, listener);
-        session.open(arrivedNanos);
+        session.open(kind);
         return session;
     }
 
@@ -186,18 +183,6 @@ public final class Ports {
      */
     Runnable onSuccessor(int shard, Server leader, Runnable action) {
         return leaderWatch.onLeader(shard, leader.id(), action);
-    }
-
-    OptionalInt otherShard(PortClient client) {
-        return directory.otherShard(client.connector(), client.port());
-    }
-
-    Set<Integer> recentShards(PortClient client) {
-        return directory.recentShards(client.connector(), client.port());
-    }
-
-    long longestWayNanos() {
-        return directory.longestWayNanos();
     }
 
     void doubt(int shard) {

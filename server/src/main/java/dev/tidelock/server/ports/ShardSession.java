@@ -11,8 +11,6 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
-import io.netty.util.concurrent.Ticker;
-import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,24 +59,23 @@ public final class ShardSession {
                         .setCluster(ports.clusterId())
                         .addAllFallbacks(ports.fallbacks(shard))
                         .build(),
+                Handshake.mask(client.open(), ports.clusterId()),
                 response -> thread.execute(() -> deliver(response)));
     }
 
     // A task that the shard does not take needs no handling anywhere here: the term has ended, and onEnd says so.
-    void open(OptionalLong arrivedNanos) {
-        stream = arrivedNanos.isEmpty();
+    void open(Opening.Kind kind) {
+        stream = kind.isStream();
+        if (stream && Handshake.isOfOtherCluster(client.open(), ports.clusterId())) {
+            thread.execute(() -> deliver(lastResponse(Failure.STALE.because(
+                    Handshake.OTHER_CLUSTER + ". Open a new session, and go on from its next seq"))));
+            return;
+        }
         if (stream && route.isClosed() && ports.dismissals.contains(route, client)) {
             thread.execute(() -> deliver(lastResponse(ports.missing(client))));
             return;
         }
-        // An engine's clock is that of the server's loop.
-        long offsetNanos = Ticker.systemTicker().nanoTime() - System.nanoTime();
-        var opening = new Opening(
-                client.resume(),
-                client.generation(),
-                arrivedNanos.stream().map(nanos -> nanos + offsetNanos).findAny(),
-                client.follows(),
-                client.reconnects() && client.operation() != Operation.TAKE);
+        Opening opening = Handshake.opening(client.open(), kind, ports.clusterId());
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(
@@ -89,14 +86,6 @@ public final class ShardSession {
                         : engine.admin()
                                 .openClosed(
                                         keeper, client.port(), route.operation(), client.client(), opening, answers));
-        if (stream && client.resume() && client.generation() == Opening.ANY_GENERATION) {
-            // A client from before generations never shows one, and never says that it leaves.
-            leadership.submit(client.connector(), 0, _ -> {
-                if (session != null) {
-                    session.unpin();
-                }
-            });
-        }
     }
 
     /** Passes on news of a likely successor, which only a session that lasts has a use for. */
@@ -217,7 +206,7 @@ public final class ShardSession {
                     .build();
         }
         // Nothing is kept there for a stream that got no `opened`, unless it shows a generation that has been replaced.
-        if (!stream || (!opened && client.generation() == Opening.ANY_GENERATION)) {
+        if (!stream || (!opened && client.open().getGeneration() == Opening.ANY_GENERATION)) {
             return lastResponse(ports.unserved(client));
         }
         ports.dismissals.add(route, client);

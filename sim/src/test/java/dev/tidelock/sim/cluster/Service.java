@@ -8,7 +8,6 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A scripted client's session. It notes what it hears as text, such as {@code "2 completed"}. */
@@ -31,7 +30,7 @@ final class Service implements Caller {
     /** The port's usual client, on a port that runs no more. */
     Service(Lockstep cluster, String port, Operation operation, long deployment) {
         this.cluster = cluster;
-        Opening opening = new Opening(false, Opening.ANY_GENERATION, OptionalLong.empty());
+        Opening opening = new Opening(false, Opening.ANY_GENERATION);
         this.session = cluster.hostOf(port)
                 .engine
                 .admin()

@@ -1,0 +1,66 @@
+package dev.tidelock.server.ports;
+
+import static dev.tidelock.engine.Opening.ANY_GENERATION;
+import static dev.tidelock.engine.Opening.FIRST_GENERATION;
+import static dev.tidelock.engine.Opening.NO_GENERATION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.engine.Opening;
+import dev.tidelock.server.api.Failure;
+
+/** Checks what an {@code open} says of its protocol, cluster and generation, and puts that in the engine's terms. */
+final class Handshake {
+
+    static final String OTHER_CLUSTER =
+            "this is not the cluster that the client was using: it may have been restored or"
+                    + " adopted, and be behind the client";
+
+    private static final int PROTOCOL = 1;
+
+    private Handshake() {}
+
+    static void check(Open open) {
+        if (Integer.compareUnsigned(open.getProtocol(), PROTOCOL) > 0) {
+            throw Failure.BAD_REQUEST.because("the client speaks protocol "
+                    + Integer.toUnsignedString(open.getProtocol()) + ", and this server only up to " + PROTOCOL
+                    + ": upgrade the servers to the client's release");
+        }
+        if (open.getResume() && open.getGeneration() == ANY_GENERATION && open.getReconnects()) {
+            // Such a library would show no generation when it reconnects, and so outlive its replacement.
+            throw Failure.BAD_REQUEST.because(
+                    "the client is too old, as it resumes without a generation: use release 0.3.0 or later");
+        }
+        if (open.getResume() && (open.getGeneration() < 0 || open.getGeneration() == FIRST_GENERATION)) {
+            throw Failure.BAD_REQUEST.because("a new generation must be from 2 to " + Long.MAX_VALUE);
+        }
+    }
+
+    static boolean isOfOtherCluster(Open open, String clusterId) {
+        return !open.getCluster().isEmpty() && !open.getCluster().equals(clusterId);
+    }
+
+    static Opening opening(Open open, Opening.Kind kind, String clusterId) {
+        boolean foreign = isOfOtherCluster(open, clusterId);
+        if (!open.getResume() && open.getGeneration() != ANY_GENERATION) {
+            long shown = foreign ? NO_GENERATION : open.getGeneration();
+            return new Opening(kind, false, shown, ANY_GENERATION, mask(open, clusterId));
+        }
+        long follows = foreign ? NO_GENERATION : open.getFollows();
+        if (follows == ANY_GENERATION && (kind.isStream() ? open.getProtocol() > 0 : open.getResume())) {
+            follows = FIRST_GENERATION;
+        }
+        return new Opening(kind, open.getResume(), open.getGeneration(), follows, mask(open, clusterId));
+    }
+
+    /**
+     * A library of release 0.3.0 sends back its generation, but not its cluster. So it is given a generation XORed with
+     * this, which is good in no other cluster.
+     */
+    static long mask(Open open, String clusterId) {
+        return open.getProtocol() == 0 && open.getReconnects()
+                ? Hashing.farmHashFingerprint64().hashString(clusterId, UTF_8).asLong()
+                : 0;
+    }
+}
