@@ -4,7 +4,6 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
-import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.AnswerBudget;
 import dev.tidelock.server.api.ApiException;
@@ -141,13 +140,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (!request.hasOpen()) {
             throw Failure.BAD_REQUEST.because("the first request of a stream must have `open`");
         }
-        Open open = request.getOpen();
-        // What comes with `open` was sent before any generation was heard of, so it cannot join whichever is current.
-        boolean acts =
-                request.getPutsCount() + request.getTakesCount() > 0 || request.getDone() != 0 || request.getForget();
-        return acts && !open.getResume() && open.getGeneration() == Opening.ANY_GENERATION
-                ? open.toBuilder().setGeneration(Opening.FIRST_GENERATION).build()
-                : open;
+        return request.getOpen();
     }
 
     private void openFeed(PortClient admitted, Open open) {

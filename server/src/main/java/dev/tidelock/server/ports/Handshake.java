@@ -6,6 +6,7 @@ import static dev.tidelock.engine.Opening.NO_GENERATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.server.api.Failure;
@@ -37,6 +38,19 @@ final class Handshake {
         }
     }
 
+    /** Adds the way on to the error of an opening that lacked {@code follows}, for a client that may know nothing of it. */
+    static Error explain(Error error) {
+        return error.toBuilder()
+                .setMessage(error.getMessage() + ", and this stream shows no generation. Send that of `opened`, or this"
+                        + " error's as `follows`. A library must be of release 0.3.0 or later")
+                .build();
+    }
+
+    /** It cannot send {@code follows}, but sends no request before {@code opened} either. */
+    private static boolean isUnversionedLibrary(Open open) {
+        return open.getProtocol() == 0 && open.getReconnects();
+    }
+
     static boolean isOfOtherCluster(Open open, String clusterId) {
         return !open.getCluster().isEmpty() && !open.getCluster().equals(clusterId);
     }
@@ -48,7 +62,7 @@ final class Handshake {
             return new Opening(kind, false, shown, ANY_GENERATION, mask(open, clusterId));
         }
         long follows = foreign ? NO_GENERATION : open.getFollows();
-        if (follows == ANY_GENERATION && (kind.isStream() ? open.getProtocol() > 0 : open.getResume())) {
+        if (follows == ANY_GENERATION && (kind.isStream() ? !isUnversionedLibrary(open) : open.getResume())) {
             follows = FIRST_GENERATION;
         }
         return new Opening(kind, open.getResume(), open.getGeneration(), follows, mask(open, clusterId));
@@ -59,7 +73,7 @@ final class Handshake {
      * this, which is good in no other cluster.
      */
     static long mask(Open open, String clusterId) {
-        return open.getProtocol() == 0 && open.getReconnects()
+        return isUnversionedLibrary(open)
                 ? Hashing.farmHashFingerprint64().hashString(clusterId, UTF_8).asLong()
                 : 0;
     }

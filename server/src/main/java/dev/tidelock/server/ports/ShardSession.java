@@ -181,6 +181,10 @@ public final class ShardSession {
         if (response.getError().getCode() == Error.Code.NO_SUCH_PORT) {
             listener.accept(response.toBuilder().clearError().build());
             explainMissingPort();
+        } else if (stream && response.getError().getGeneration() != Opening.ANY_GENERATION) {
+            listener.accept(response.toBuilder()
+                    .setError(Handshake.explain(response.getError()))
+                    .build());
         } else {
             listener.accept(response);
         }
