@@ -114,13 +114,13 @@ class ArchitectureTest {
     }
 
     @Test
-    void noTimeOfDayReachesAnEngine() {
+    void noTimeOfDayReachesAnEngineOrReplication() {
         noClasses()
                 .that()
-                .resideInAnyPackage(packages("engine"), packages("cluster.shard"))
+                .resideInAnyPackage(packages("engine"), packages("cluster.shard"), packages("replication"))
                 .should()
                 .accessTargetWhere(describe("it is the time of day", access -> isOneOf(TIME_OF_DAY, access)))
-                .because("a wrong clock must not change the order of service")
+                .because("a wrong clock must not change the order of service, or choose between histories")
                 .check(PRODUCT);
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")

@@ -204,6 +204,18 @@ class TransportTest {
     }
 
     @Test
+    void serversThatMetWithNoClusterPartOnceTheyHaveJoinedDifferentOnes() throws IOException {
+        Transport a = start(new TransportOptions("", "a", ANY_PORT));
+        Transport b = start(new TransportOptions("", "b", ANY_PORT));
+        a.setAddress("b", b.address());
+        assertAnswers(a, "b");
+        a.setClusterId("harbour");
+        assertAnswers(a, "b");
+        b.setClusterId("airport");
+        failureOf(ping(a, "b"));
+    }
+
+    @Test
     void anotherServerAtAnAddressGetsNothing() throws IOException {
         Transport a = start("a");
         a.setAddress("b", start("c").address());

@@ -1,6 +1,5 @@
 package dev.tidelock.replication;
 
-import dev.tidelock.replication.raft.Position;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
@@ -52,7 +51,8 @@ public interface Group extends Appender, AutoCloseable {
 
     /**
      * The operator's way out, when a group waits for copies that are gone for good: makes the survivors its only
-     * members. Call it on every survivor, with the same list.
+     * members. Call it on every survivor, with the same list. It ends any {@link GroupStatus.Stop}. Of survivors that are
+     * of different histories, the one listed first is kept and the others are set aside.
      *
      * <p><b>Acknowledged records that no survivor holds are lost</b>, and if one of the other copies is still running
      * or is ever started again, the group may split in two. Destroy the others' data first.
@@ -67,11 +67,8 @@ public interface Group extends Appender, AutoCloseable {
 
     GroupStatus status();
 
-    /**
-     * The last entry of this copy's log from before terms were dated, as by an earlier release, if dated ones follow it.
-     * Otherwise {@link Position#EMPTY}.
-     */
-    Position upgradedAfter();
+    /** Whether this copy's disk has come to hold all that the others had when it started. Cheap, and never blocks. */
+    boolean hasCaughtUp();
 
     /** Stops the copy and keeps its files. Waits for the state machine's last call, so not on the apply thread. */
     @Override

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param copies on the leader, one for each member, itself included; elsewhere empty
  * @param waitingFor why this copy is not serving, in words that follow "waiting for"; null if it is
  * @param logBytes the log on this disk
+ * @param putBack whether this copy's files were copied or set aside, and it has not caught up since
+ * @param stop null unless the role is {@link Role#STRANDED}
  */
 public record GroupStatus(
         Role role,
@@ -17,14 +19,17 @@ public record GroupStatus(
         @Nullable String leader,
         List<String> members,
         long appliedIndex,
+        long lastIndex,
         long logBytes,
         List<Copy> copies,
+        boolean putBack,
+        @Nullable Stop stop,
         @Nullable String waitingFor) {
 
     public enum Role {
         /** Started, but takes no part until the other copies have said how far the log goes. */
         ASKING,
-        /** No copy has the group's data whole. It goes on once the files are back, or by {@link Group#forceMembers}. */
+        /** The group has met a {@link Stop}. It goes on once the right files are back, or by {@link Group#forceMembers}. */
         STRANDED,
         /** Accepts records, but may have forgotten some, and so cannot lead yet. */
         CATCHING_UP,
@@ -32,6 +37,24 @@ public record GroupStatus(
         LEADER,
         /** Closed, or out of action because of its disk or a bug. */
         STOPPED
+    }
+
+    /** Evidence that to go on could lose records unnoticed. */
+    public enum Stop {
+        DAMAGED("the data of every copy is damaged or missing"),
+        PUT_BACK("most of its copies were put back or copied, and may lack what was saved since"),
+        BEHIND("a copy knows of saved records that no copy holds"),
+        FORKED("its copies are not all of one history");
+
+        private final String reason;
+
+        Stop(String reason) {
+            this.reason = reason;
+        }
+
+        public String reason() {
+            return reason;
+        }
     }
 
     /**

@@ -22,6 +22,18 @@ public interface Replication extends AutoCloseable {
     }
 
     /**
+     * Names the cluster, without blocking. Call it before starting a group, if the id is known. A copy that names no cluster
+     * takes this one. A copy that names another is set aside, and catches up from empty.
+     */
+    void setClusterId(String clusterId);
+
+    /**
+     * Moves the stored copies of the present cluster to a new one, and accepts their files though they were put back. No group
+     * may be running. After a crash, name the old cluster and call it again before starting any.
+     */
+    void adopt(String newClusterId) throws IOException;
+
+    /**
      * Starts this server's copy of a group. The call is the same for a new group, a restart, a lost disk and a copy
      * that is about to be added: the copy asks the other members which it is, and takes no part until they answer.
      *
@@ -47,6 +59,9 @@ public interface Replication extends AutoCloseable {
 
     /** Stops this server's copy if it is running, and deletes its files. Remove it from the group first. */
     void destroyGroup(String groupId);
+
+    /** As {@link #destroyGroup}, but keeps the files under another name, which it returns. */
+    Path setAside(String groupId);
 
     /** Stops every copy, and keeps the files. */
     @Override

@@ -12,13 +12,13 @@ import dev.tidelock.replication.host.Replicas;
 import dev.tidelock.replication.host.Surroundings;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.MachineMemory;
+import dev.tidelock.replication.storage.Seal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,8 +46,8 @@ final class TestCluster implements AutoCloseable {
 
     volatile boolean knownToHaveHadRecords;
 
-    /** How many days ahead the clocks are of the servers that start from now on. */
-    int day;
+    /** Of the servers that start from now on. */
+    String clusterId = "production";
 
     private final Path root;
     private final ReplicationOptions options;
@@ -111,17 +111,9 @@ final class TestCluster implements AutoCloseable {
                 MutedTransport.of(transport, to -> muted.test(id, to)),
                 disks.getOrDefault(id, Disk.LOCAL),
                 (_, _) -> List.copyOf(witnesses.keySet()));
-        return new Replicas(
-                new Surroundings(
-                        real.messenger(),
-                        real.disk(),
-                        real.workers(),
-                        real.random(),
-                        InstantSource.offset(real.calendar(), Duration.ofDays(day)),
-                        real.witnesses()),
-                root.resolve(id),
-                options,
-                MachineMemory.NONE);
+        var replicas = new Replicas(real, root.resolve(id), options, MachineMemory.NONE);
+        replicas.setClusterId(clusterId);
+        return replicas;
     }
 
     /** Starts a server that has no copy. */
@@ -262,26 +254,59 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Copies a stopped server's disk. */
+    void backUp(String id, String name) throws IOException {
+        copy(root.resolve(id), root.resolve(id + "." + name));
+    }
+
+    void putBack(String id, String name) throws IOException {
+        copy(root.resolve(id + "." + name), root.resolve(id));
+    }
+
     void backUp(String id) throws IOException {
-        Path source = root.resolve(id);
-        Disk.LOCAL.delete(root.resolve(id + ".old"));
+        backUp(id, "old");
+    }
+
+    void rollBack(String id) throws IOException {
+        putBack(id, "old");
+    }
+
+    private static void copy(Path source, Path target) throws IOException {
+        Disk.LOCAL.delete(target);
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
-                Files.copy(path, root.resolve(id + ".old").resolve(source.relativize(path)));
+                Files.copy(path, target.resolve(source.relativize(path)));
             }
         }
     }
 
-    void rollBack(String id) throws IOException {
-        wipe(id);
-        Files.move(root.resolve(id + ".old"), root.resolve(id));
+    /** Hides that these folders are copies, as if their disks had been rolled back block by block. */
+    void reseal(String... ids) throws IOException {
+        for (String id : ids) {
+            Seal.write(Disk.LOCAL, folder(id));
+        }
     }
 
-    /** Exchanges a stopped server's disk and its backup. */
-    void swapWithBackup(String id) throws IOException {
-        Files.move(root.resolve(id), root.resolve(id + ".swapped"));
-        rollBack(id);
-        Files.move(root.resolve(id + ".swapped"), root.resolve(id + ".old"));
+    /** Waits until a copy reports the stop, and checks that none leads. */
+    void assertStops(GroupStatus.Stop stop) {
+        eventually(() -> assertThat(running.keySet())
+                .as(this::describe)
+                .anyMatch(id -> status(id).stop() == stop));
+        assertThat(leaders()).as(this::describe).isEmpty();
+    }
+
+    /** Names the survivors to each of them. */
+    void recover(String... survivors) {
+        Stream.of(survivors)
+                .map(id -> server(id).group().forceMembers(List.of(survivors)))
+                .toList()
+                .forEach(forced -> assertThat(forced).succeedsWithin(Await.PATIENCE));
+    }
+
+    /** The servers that have set a copy aside. */
+    List<String> setAside() {
+        return ABC.stream()
+                .filter(id -> Files.exists(folder(id).resolveSibling(GROUP + ".set-aside-1/log")))
+                .toList();
     }
 
     @Override

@@ -100,7 +100,7 @@ public record Catalog(
      * that the others have skipped, if this catalog was put back after an even older one. A view that it then
      * {@linkplain #outlasts outlasts} gives no rows.
      *
-     * @param upgraded see {@link dev.tidelock.replication.Group#upgradedAfter}
+     * @param upgraded the last entry that release 0.2.0 logged, if known
      */
     public Catalog resumedAt(long next, List<Catalog> views, Position upgraded) {
         Position latest = views.stream()

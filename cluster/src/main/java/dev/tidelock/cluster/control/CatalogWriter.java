@@ -79,7 +79,7 @@ final class CatalogWriter {
     void resume(List<Catalog> views) {
         long beyondLostVersions = 1_000_000;
         long viewed = views.stream().mapToLong(Catalog::version).max().orElse(0);
-        Position upgraded = group.get().upgradedAfter();
+        Position upgraded = Position.EMPTY;
         CompletableFuture<Void> saved;
         synchronized (this) {
             long version = Math.max(

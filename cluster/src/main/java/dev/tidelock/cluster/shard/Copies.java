@@ -74,6 +74,10 @@ public final class Copies {
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 
+    void setClusterId(String clusterId) {
+        replication.setClusterId(clusterId);
+    }
+
     public @Nullable Copy get(int shard) {
         Copy copy = running.get(shard);
         return copy != null && copy.started() ? copy : null;

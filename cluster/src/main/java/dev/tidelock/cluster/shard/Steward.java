@@ -102,6 +102,7 @@ public final class Steward implements AutoCloseable {
         Catalog catalog = view.get();
         if (addressedVersion == 0 && view.known()) {
             transport.setClusterId(catalog.clusterId());
+            copies.setClusterId(catalog.clusterId());
         }
         long shared = catalog.lastSharedWith(addressedVersion).isPresent() ? 0 : addressedVersion;
         catalog.servers().rows().forEach((id, row) -> {
@@ -216,7 +217,21 @@ public final class Steward implements AutoCloseable {
                 return new Health(false, "waiting for shard " + shard + " to have a leader");
             }
         }
-        return new Health(true, "ready");
+        return copies.held().stream()
+                .filter(shard -> isCatchingUp(shard, catalog))
+                .findFirst()
+                .map(shard ->
+                        new Health(false, "waiting for this server's copy of " + Shard.label(shard) + " to catch up"))
+                .orElse(new Health(true, "ready"));
+    }
+
+    /** A copy that is still joining counts for nothing, so no roll need wait for it. */
+    private boolean isCatchingUp(int id, Catalog catalog) {
+        Shard shard = catalog.shards().get(id);
+        Copy copy = copies.get(id);
+        return shard != null
+                && shard.copies().contains(self)
+                && (copy == null || !copy.group().hasCaughtUp());
     }
 
     /** Stops the thread, and hands over the shards led here. */

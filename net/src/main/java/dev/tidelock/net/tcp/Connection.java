@@ -22,6 +22,11 @@ abstract class Connection extends ByteToMessageDecoder {
     private static final long SLOW_HANDSHAKE_MILLIS = 8000;
 
     final NettyTransport transport;
+
+    /** The cluster that this side has named; null before its hello. */
+    @Nullable
+    String saidClusterId;
+
     private final long timeoutMillis;
     private @Nullable Hello hello;
     private @Nullable String failure;
@@ -73,7 +78,14 @@ abstract class Connection extends ByteToMessageDecoder {
     }
 
     final void say(Hello own) throws IOException {
+        saidClusterId = own.clusterId();
         context().writeAndFlush(own.encode(context().alloc()));
+    }
+
+    /** The other side has learned its cluster since its hello. */
+    final void amendHello(String clusterId) throws IOException {
+        hello = Objects.requireNonNull(hello).inCluster(clusterId);
+        hello.requireCluster(transport.clusterId());
     }
 
     /** Lifts the time limit. */

@@ -18,8 +18,11 @@ record Hello(String clusterId, String serverId, String address, long run, long l
     /** In place of the losses, on a connection that will carry no messages. */
     static final long ONLY_ASKING = -1;
 
+    /** On this a server names a cluster that it has learned since its hello. */
+    static final int AMENDMENT_CHANNEL = Scouts.CHANNEL - 1;
+
     private static final int MAGIC = 0x544c4b50;
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
     private static final int PREFIX_BYTES = 8;
 
     ByteBuf encode(ByteBufAllocator allocator) throws IOException {
@@ -66,6 +69,10 @@ record Hello(String clusterId, String serverId, String address, long run, long l
     /** Whether the sender has given up the connection on which it said the other hello. */
     boolean supersedes(@Nullable Hello other) {
         return other == null || run != other.run || losses > other.losses;
+    }
+
+    Hello inCluster(String amended) {
+        return new Hello(amended, serverId, address, run, losses, target);
     }
 
     boolean suits(String ownClusterId) {

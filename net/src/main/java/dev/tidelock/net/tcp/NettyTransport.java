@@ -133,7 +133,7 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void send(String serverId, int channel, ByteString message) {
-        Objects.checkIndex(channel, Scouts.CHANNEL);
+        Objects.checkIndex(channel, Hello.AMENDMENT_CHANNEL);
         checkArgument(
                 message.size() <= MAX_MESSAGE_BYTES,
                 "a message of %s bytes is over the limit of %s",

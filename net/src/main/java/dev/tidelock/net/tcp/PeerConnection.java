@@ -1,5 +1,8 @@
 package dev.tidelock.net.tcp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
@@ -74,7 +77,11 @@ final class PeerConnection extends Connection {
         }
         peer.arrived(this, hello, !reader.skipReceipts(input));
         for (FrameReader.Message message; !isClosed() && (message = reader.next(input)) != null; ) {
-            transport.dispatch(peer.id, message.channel, message.bytes);
+            if (message.channel == Hello.AMENDMENT_CHANNEL) {
+                amendHello(new String(message.bytes, UTF_8));
+            } else {
+                transport.dispatch(peer.id, message.channel, message.bytes);
+            }
         }
     }
 
@@ -94,6 +101,7 @@ final class PeerConnection extends Connection {
 
     /** Writes what the connection has room for, with one flush. */
     void write(Outbox outbox) {
+        sayAmendment();
         ChannelHandlerContext context = context();
         while (outbox.waitingBytes() > 0 && context.channel().isWritable()) {
             ByteBuf buffer = context.alloc().directBuffer((int) Math.min(WRITE_BYTES, outbox.waitingBytes()));
@@ -101,6 +109,19 @@ final class PeerConnection extends Connection {
             context.write(buffer, context.voidPromise());
         }
         context.flush();
+    }
+
+    /** Ahead of all else, or two servers that met with no cluster would go on talking once they had joined different ones. */
+    private void sayAmendment() {
+        String clusterId = transport.clusterId();
+        if (saidClusterId != null && !saidClusterId.equals(clusterId)) {
+            saidClusterId = clusterId;
+            var amendment = new Outbox();
+            amendment.add(new Frame(Hello.AMENDMENT_CHANNEL, ByteString.copyFromUtf8(clusterId)));
+            ByteBuf buffer = context().alloc().directBuffer((int) amendment.waitingBytes());
+            amendment.fill(buffer);
+            context().write(buffer, context().voidPromise());
+        }
     }
 
     void writeReceipt() {

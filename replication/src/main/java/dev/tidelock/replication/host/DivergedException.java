@@ -1,10 +1,14 @@
 package dev.tidelock.replication.host;
 
-/** A copy has committed other entries than its group, or cannot tell that it has not. */
+/** A copy has met another history than its own, and must start again. */
 final class DivergedException extends Exception {
     private static final long serialVersionUID = 1;
 
-    DivergedException(String server) {
-        super("its records may be of a history that was given up, so those of " + server + " replace them");
+    /** Whether its own is known to be the wrong one. */
+    final boolean setsAside;
+
+    DivergedException(String reason, boolean setsAside) {
+        super(reason);
+        this.setsAside = setsAside;
     }
 }

@@ -1,26 +1,45 @@
 package dev.tidelock.replication.host;
 
 import dev.tidelock.replication.raft.Checkpoint;
+import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.raft.Stored;
+import dev.tidelock.replication.storage.CopyFolder;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.Entry;
 import dev.tidelock.replication.storage.Log;
 import dev.tidelock.replication.storage.SnapshotFile;
 import dev.tidelock.replication.storage.Storage;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A copy's files, just opened, and what they hold. */
 record Recovery(Storage storage, Stored stored) {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final long MAX_SEGMENT_BYTES = 16 << 20;
     private static final long FREE_BYTES_TO_RESUME = 8 << 20;
 
-    /** @param repair see {@link Storage.Options} */
-    static Recovery open(Setting setting, boolean repair, boolean failedBefore) throws IOException {
+    /**
+     * Opens the files. Records of another cluster are set aside first.
+     *
+     * @param repair see {@link Storage.Options}
+     * @param stray whether the records are of another history than the group's, and so to be set aside too
+     */
+    static Recovery open(Setting setting, boolean repair, boolean failedBefore, boolean stray) throws IOException {
         Disk disk = setting.surroundings.disk();
         if (failedBefore
                 && disk.kind(setting.directory) != Disk.Kind.NOTHING
                 && disk.freeBytes(setting.directory) < FREE_BYTES_TO_RESUME) {
             throw new IOException("it is full");
+        }
+        String clusterId = setting.clusterId.get();
+        var folder = new CopyFolder(disk, setting.directory);
+        if (stray || folder.isForeignTo(clusterId)) {
+            LOG.error(
+                    "The copy of {} is of another {}. Its records are kept in {}, and it catches up from the others",
+                    setting.groupId,
+                    stray ? "history" : "cluster",
+                    folder.setRecordsAside());
         }
         long segmentBytes = Math.min(MAX_SEGMENT_BYTES, setting.options.snapshotAfterBytes() / 4);
         var stored = new Stored();
@@ -30,12 +49,16 @@ record Recovery(Storage storage, Stored stored) {
             if (snapshot != null) {
                 adopt(Checkpoint.ofLabel(snapshot.label()), storage.log(), stored);
             }
+            storage.history().saveClusterId(clusterId);
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;
         }
         stored.setVote(storage.votes().term(), storage.votes().votedFor());
         stored.setIncomplete(storage.isIncomplete());
+        stored.setPutBack(storage.wasPutBack());
+        stored.setCommitted(new Position(
+                storage.history().committedTerm(), storage.history().committedIndex()));
         return new Recovery(storage, stored);
     }
 

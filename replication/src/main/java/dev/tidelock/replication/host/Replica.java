@@ -9,10 +9,8 @@ import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.raft.Members;
 import dev.tidelock.replication.raft.Message;
-import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.raft.Raft;
 import dev.tidelock.replication.storage.DamagedException;
-import dev.tidelock.replication.storage.Storage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -53,7 +51,7 @@ public final class Replica implements Group {
     private @Nullable CompletableFuture<Void> forcing;
     private boolean opening;
     private boolean failedBefore;
-    private boolean diverged;
+    private boolean stray;
     private boolean stopping;
 
     /** Belongs to the machine's strand. */
@@ -88,14 +86,11 @@ public final class Replica implements Group {
         // A lone copy has nowhere to get back what a repair discards.
         boolean repair = used.forced() || !used.members().equals(List.of(setting.self));
         boolean again = failedBefore;
-        boolean afresh = diverged;
-        diverged = false;
+        boolean afresh = stray;
+        stray = false;
         setting.writer.execute(() -> {
             try {
-                if (afresh) {
-                    Storage.setAside(setting.surroundings.disk(), setting.directory);
-                }
-                Recovery recovery = Recovery.open(setting, repair, again);
+                Recovery recovery = Recovery.open(setting, repair, again, afresh);
                 loop.execute(() -> begin(used, recovery));
             } catch (IOException | RuntimeException e) {
                 loop.execute(() -> couldNotOpen(used, e));
@@ -114,6 +109,7 @@ public final class Replica implements Group {
         run = begun;
         idle = STARTING;
         begun.onMachineStrand(this::emptyMachine);
+        begun.checkClusterId();
         begun.tick();
     }
 
@@ -141,8 +137,8 @@ public final class Replica implements Group {
 
     private void failed(Exception cause) {
         endRun("its copy has failed");
-        diverged = cause instanceof DivergedException;
-        if (diverged || cause instanceof DamagedException) {
+        stray = cause instanceof DivergedException diverged && diverged.setsAside;
+        if (cause instanceof DivergedException || cause instanceof DamagedException) {
             LOG.error("The copy of {} restarts: {}", id(), cause.getMessage());
             open();
         } else {
@@ -204,6 +200,13 @@ public final class Replica implements Group {
             present.receive(from, message);
         } else {
             setting.post.decline(from, message, "its copy is waiting for " + idle.waitingFor());
+        }
+    }
+
+    void checkClusterId() {
+        Run present = run;
+        if (present != null) {
+            present.checkClusterId();
         }
     }
 
@@ -281,7 +284,7 @@ public final class Replica implements Group {
         var forced = new CompletableFuture<Void>();
         loop.execute(() -> {
             endRun("an operator has named the survivors");
-            plan = new Raft.Plan(Members.of(survivors).current(), true);
+            plan = new Raft.Plan(survivors.stream().distinct().toList(), true);
             forcing = forced;
             open();
         });
@@ -294,15 +297,17 @@ public final class Replica implements Group {
     public GroupStatus status() {
         Run present = run;
         Idle reason = idle;
+        GroupStatus.Stop stop = reason.role() == Role.STRANDED ? GroupStatus.Stop.DAMAGED : null;
         return present != null
                 ? present.status()
-                : new GroupStatus(reason.role(), 0, null, plan.members(), 0, 0, List.of(), reason.waitingFor());
+                : new GroupStatus(
+                        reason.role(), 0, null, plan.members(), 0, 0, 0, List.of(), false, stop, reason.waitingFor());
     }
 
     @Override
-    public Position upgradedAfter() {
+    public boolean hasCaughtUp() {
         Run present = run;
-        return present == null ? Position.EMPTY : present.upgradedAfter();
+        return present != null && present.hasCaughtUp();
     }
 
     /** As {@link #close}, without waiting. */

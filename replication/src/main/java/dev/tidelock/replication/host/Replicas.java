@@ -9,6 +9,7 @@ import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.raft.Custody;
 import dev.tidelock.replication.raft.Envelope;
 import dev.tidelock.replication.raft.Message;
+import dev.tidelock.replication.storage.CopyFolder;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.MachineMemory;
 import java.io.IOException;
@@ -37,6 +38,8 @@ public final class Replicas implements Replication {
 
     /** The promises that this server witnesses, whether or not it is being given a copy. It belongs to the loop. */
     private final Map<String, Custody> witnessed = new HashMap<>();
+
+    private volatile String clusterId = "";
 
     // Guarded by this.
     private int started;
@@ -104,6 +107,25 @@ public final class Replicas implements Replication {
     }
 
     @Override
+    public void setClusterId(String clusterId) {
+        this.clusterId = clusterId;
+        running.values().forEach(Replica::checkClusterId);
+    }
+
+    @Override
+    public synchronized void adopt(String newClusterId) throws IOException {
+        checkState(running.isEmpty(), "%s are running", running.keySet());
+        for (String groupId : storedGroups()) {
+            var copy = new CopyFolder(disk, folder(groupId));
+            if (!copy.isForeignTo(clusterId) || !copy.isForeignTo(newClusterId)) {
+                copy.adopt(newClusterId);
+                ownWitness.drop(groupId);
+            }
+        }
+        clusterId = newClusterId;
+    }
+
+    @Override
     public synchronized Replica startGroup(
             String groupId, Collection<String> members, StateMachine machine, BooleanSupplier hadRecords) {
         Path folder = folder(groupId);
@@ -112,7 +134,7 @@ public final class Replicas implements Replication {
         checkState(!running.containsKey(groupId), "%s is already running", groupId);
         Post post = post(groupId, started++);
         var replica = new Replica(
-                new Setting(surroundings, post, folder, options, machine, hadRecords),
+                new Setting(surroundings, post, folder, options, machine, hadRecords, () -> clusterId),
                 members.stream().distinct().toList(),
                 stopped -> running.remove(groupId, stopped));
         running.put(groupId, replica);
@@ -144,16 +166,31 @@ public final class Replicas implements Replication {
     @Override
     public void destroyGroup(String groupId) {
         Path folder = folder(groupId);
-        Replica replica = running.get(groupId);
-        if (replica != null) {
-            replica.close();
-        }
-        ownWitness.drop(groupId);
+        stop(groupId);
         try {
             disk.delete(folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public Path setAside(String groupId) {
+        var copy = new CopyFolder(disk, folder(groupId));
+        stop(groupId);
+        try {
+            return copy.setAside();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void stop(String groupId) {
+        Replica replica = running.get(groupId);
+        if (replica != null) {
+            replica.close();
+        }
+        ownWitness.drop(groupId);
     }
 
     @Override

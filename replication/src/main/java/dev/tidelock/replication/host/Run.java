@@ -6,14 +6,12 @@ import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.raft.Host;
 import dev.tidelock.replication.raft.Leader;
 import dev.tidelock.replication.raft.Message;
-import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.raft.Raft;
 import dev.tidelock.replication.raft.Write;
 import dev.tidelock.replication.storage.Entry;
 import dev.tidelock.replication.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +45,7 @@ final class Run implements Host {
     private final Runnable onAdmitted;
     private final Consumer<Exception> onFailure;
     private volatile @Nullable String leader;
+    private volatile boolean caughtUp;
     private volatile boolean over;
     private boolean closed;
     private boolean admitted;
@@ -75,6 +74,7 @@ final class Run implements Host {
             applier.advance();
             changes.review();
             leader = raft.leading() != null && applier.servingTerm() == 0 ? null : raft.leader();
+            caughtUp = raft.hasCaughtUp();
             alarm.set(Math.min(raft.dueNanos(), changes.dueNanos()));
         } catch (RuntimeException e) {
             fail(e);
@@ -180,8 +180,20 @@ final class Run implements Host {
                 applier.servingTerm() > 0, applier.appliedIndex(), storage.log().bytesAfter(0));
     }
 
-    synchronized Position upgradedAfter() {
-        return raft.upgradedAfter();
+    boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
+    /** For a cluster's id that has become known since the files were opened. */
+    void checkClusterId() {
+        offLoop(setting.writer, () -> {
+            String clusterId = setting.clusterId.get();
+            if (storage.history().isForeignTo(clusterId)) {
+                restart("it is of another cluster");
+            } else {
+                storage.history().saveClusterId(clusterId);
+            }
+        });
     }
 
     Optional<List<String>> settledMembers() {
@@ -208,11 +220,6 @@ final class Run implements Host {
     @Override
     public long nowNanos() {
         return setting.loop.nowNanos();
-    }
-
-    @Override
-    public Instant date() {
-        return setting.surroundings.calendar().instant();
     }
 
     @Override
@@ -246,8 +253,13 @@ final class Run implements Host {
     }
 
     @Override
-    public void diverged(String server) {
-        fail(new DivergedException(server));
+    public void setAside(String reason) {
+        fail(new DivergedException(reason, true));
+    }
+
+    @Override
+    public void restart(String reason) {
+        fail(new DivergedException(reason, false));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tidelock.replication.StateMachine;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** What stays the same over a copy's {@linkplain Run runs}. */
 final class Setting {
@@ -19,6 +20,9 @@ final class Setting {
     final StateMachine machine;
     final BooleanSupplier hadRecords;
 
+    /** Empty while it is not known. */
+    final Supplier<String> clusterId;
+
     /** Makes every call of the state machine, and of the records' completions. */
     final Executor machineStrand;
 
@@ -31,13 +35,15 @@ final class Setting {
             Path directory,
             ReplicationOptions options,
             StateMachine machine,
-            BooleanSupplier hadRecords) {
+            BooleanSupplier hadRecords,
+            Supplier<String> clusterId) {
         this.surroundings = surroundings;
         this.post = post;
         this.directory = directory;
         this.options = options;
         this.machine = machine;
         this.hadRecords = hadRecords;
+        this.clusterId = clusterId;
         loop = surroundings.messenger().loop();
         self = surroundings.messenger().serverId();
         groupId = post.groupId;

@@ -6,7 +6,6 @@ import dev.tidelock.replication.Witnesses;
 import dev.tidelock.replication.storage.Disk;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
-import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -19,22 +18,12 @@ import java.util.random.RandomGenerator;
  * @param random safe from any thread, and unpredictable to clients
  */
 public record Surroundings(
-        Messenger messenger,
-        Disk disk,
-        Supplier<Executor> workers,
-        RandomGenerator random,
-        InstantSource calendar,
-        Witnesses witnesses) {
+        Messenger messenger, Disk disk, Supplier<Executor> workers, RandomGenerator random, Witnesses witnesses) {
     /** There are only as many threads as have lately been busy at once. */
     private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("disk", true));
 
     public static Surroundings real(Messenger messenger, Disk disk, Witnesses witnesses) {
         return new Surroundings(
-                messenger,
-                disk,
-                () -> MoreExecutors.newSequentialExecutor(THREADS),
-                new SecureRandom(),
-                InstantSource.system(),
-                witnesses);
+                messenger, disk, () -> MoreExecutors.newSequentialExecutor(THREADS), new SecureRandom(), witnesses);
     }
 }

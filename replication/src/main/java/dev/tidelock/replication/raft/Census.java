@@ -1,15 +1,18 @@
 package dev.tidelock.replication.raft;
 
 import com.google.common.collect.Maps;
+import dev.tidelock.replication.GroupStatus.Stop;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -19,12 +22,21 @@ import java.util.TreeSet;
  * that, so some answer shows it and the questions move on.
  */
 final class Census {
+    static final boolean STOPS_WHEN_PUT_BACK = false;
+
     private final String self;
     private final List<String> expected;
     private final boolean forced;
-    private final Map<String, Answer> answers = new HashMap<>();
-    private final Set<String> dated = new TreeSet<>();
+    private final Map<String, Answer> heard = new TreeMap<>();
+    private final Forks forks = new Forks(heard);
+    private final Set<Promise> promises = new LinkedHashSet<>();
     private final Set<String> absent = new HashSet<>();
+
+    /** Those that count: a copy that is to be set aside is empty here, and a promise stands in for a silent one. */
+    private final Map<String, Answer> answers = new HashMap<>();
+
+    private Set<String> strays = Set.of();
+    private boolean forked;
 
     /**
      * @param expected the members that the copy was started with
@@ -34,15 +46,27 @@ final class Census {
         this.self = self;
         this.expected = expected;
         this.forced = forced;
-        answers.put(self, own);
+        record(self, own);
     }
 
     void record(String serverId, Answer answer) {
-        answers.put(serverId, answer);
-        if (Terms.isDated(answer.position().term())) {
-            dated.add(serverId);
-        } else {
-            dated.remove(serverId);
+        heard.put(serverId, answer);
+        recount();
+    }
+
+    private void recount() {
+        boolean differ = forks.exist();
+        strays = !differ ? Set.of() : forced ? forks.straysAmong(expected) : forks.strays();
+        forked = differ && !forced && strays.isEmpty();
+        answers.clear();
+        heard.forEach((server, answer) -> answers.put(
+                server,
+                strays.contains(server)
+                        ? Answer.standIn(answer.term(), Position.EMPTY, Members.of(expected))
+                        : answer));
+        // Only the third copy itself can say which history it has.
+        if (!forked) {
+            promises.forEach(this::addStandIn);
         }
     }
 
@@ -53,19 +77,19 @@ final class Census {
 
     /** Lets a promise stand in for the third copy, once the partner has answered and the promise still applies. */
     void excuseThird(Promise promise) {
+        if (promises.add(promise)) {
+            recount();
+        }
+    }
+
+    private void addStandIn(Promise promise) {
         Members members = promise.members();
         Answer partner = answers.get(promise.partner());
         if (partner != null
+                && !strays.contains(promise.partner())
                 && promise.appliesTo(self, partner.members())
                 && promise.appliesTo(self, newest().members())) {
-            var standIn = new Answer(
-                    promise.term(),
-                    promise.position(),
-                    Position.EMPTY,
-                    false,
-                    members,
-                    Answer.Change.none(members),
-                    false);
+            Answer standIn = Answer.standIn(promise.term(), promise.position(), members);
             members.current().forEach(server -> answers.putIfAbsent(server, standIn));
         }
     }
@@ -79,63 +103,65 @@ final class Census {
         return servers;
     }
 
+    /** Whether this copy is of another history than its group. */
+    boolean isStray() {
+        return strays.contains(self);
+    }
+
+    boolean hasServingLeader() {
+        return heard.values().stream().anyMatch(forks::serves);
+    }
+
+    /**
+     * Why the group needs an operator, if it does. For when none is {@link #missing}.
+     *
+     * @param committed an entry that was known to be committed before this pass began
+     */
+    Optional<Stop> stop(Position committed) {
+        if (forced) {
+            return Optional.empty();
+        } else if (forked) {
+            return Optional.of(Stop.FORKED);
+        } else if (isDamaged()) {
+            return Optional.of(Stop.DAMAGED);
+        } else if (STOPS_WHEN_PUT_BACK && isPutBack()) {
+            return Optional.of(Stop.PUT_BACK);
+        }
+        return reaches(committed) ? Optional.empty() : Optional.of(Stop.BEHIND);
+    }
+
     /**
      * Whether records are known to be lost, and no copy that answered can claim to have them. To go on would hide the
      * loss, or found the group a second time.
      */
-    boolean isStranded() {
-        return !forced
-                && answers.values().stream().anyMatch(Answer::incomplete)
+    private boolean isDamaged() {
+        return answers.values().stream().anyMatch(Answer::incomplete)
                 && answers.values().stream()
                         .allMatch(answer ->
                                 answer.incomplete() || answer.position().equals(Position.EMPTY));
     }
 
-    /**
-     * The leader of a majority that has committed what this log lacks, although it is of a later term than theirs. No single
-     * history has such a log, so it is from one that was given up while a clock was ahead.
-     */
-    Optional<String> outvotes(RaftLog own) {
-        Map<String, Answer> against = Maps.filterValues(
-                answers, answer -> answer.term() < own.last().term() && own.lacks(answer.committed()));
-        return against.entrySet().stream()
-                .filter(rival ->
-                        rival.getValue().leads() && rival.getValue().members().isQuorum(against::containsKey))
-                .map(Map.Entry::getKey)
-                .findFirst();
+    /** Whether the copies that were put back, alone or with emptied ones, may have committed what no other has. */
+    private boolean isPutBack() {
+        Map<String, Answer> putBack = Maps.filterValues(answers, Answer::putBack);
+        boolean noneIntact = answers.values().stream()
+                .noneMatch(answer -> answer.isIntact() && !answer.position().equals(Position.EMPTY));
+        return newest().members().isQuorum(putBack::containsKey)
+                || (noneIntact
+                        && putBack.values().stream()
+                                .anyMatch(answer -> answer.history().isConfirmed()));
     }
 
-    /**
-     * One of a majority whose logs go on, without dates, beyond the entry after which this one's have them. Its first dated
-     * leader could not have been elected by those, so it is from an upgrade that was taken back. Backups from before an
-     * upgrade end at that entry or sooner.
-     */
-    Optional<String> wentOnUndated(RaftLog own) {
-        Position upgraded = own.lastUndated(own.last().index());
-        Map<String, Answer> against = Maps.filterValues(
-                answers,
-                answer -> !answer.incomplete()
-                        && !Terms.isDated(answer.position().term())
-                        && !upgraded.reaches(answer.position()));
-        if (upgraded.equals(own.last()) || !own.members().isQuorum(against::containsKey)) {
-            return Optional.empty();
-        }
-        return against.entrySet().stream()
-                .max(Comparator.comparing(rival -> rival.getValue().position()))
-                .filter(rival -> rival.getValue().members().isQuorum(against::containsKey))
-                .map(Map.Entry::getKey);
+    boolean reaches(Position position) {
+        return newest().position().reaches(position);
     }
 
-    /**
-     * One of a majority whose logs have {@linkplain Terms dated} terms, while this one has none. It may be from a history
-     * that was given up, and no entry's numbers would show it. It is not needed either, since each of those logs has all that
-     * was committed before its first dated entry. A promise does not count: it does not say what the third copy has.
-     */
-    Optional<String> wentOnDated(RaftLog own) {
-        boolean undated = own.last().index() > 0 && !Terms.isDated(own.last().term());
-        return undated && newest().members().isQuorum(dated::contains)
-                ? dated.stream().findFirst()
-                : Optional.empty();
+    /** The latest entry that any copy knows to be committed. */
+    Position committed() {
+        return answers.values().stream()
+                .map(answer -> answer.history().committed())
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     /** The servers whose answers are still needed. */

@@ -12,22 +12,17 @@ import java.util.List;
 /**
  * The point of the log that a snapshot stands for: its last entry, and the members then.
  *
- * @param lastUndated the last entry up to there whose term is not {@linkplain Terms dated}
+ * @param marks of the latest terms up to there
  */
-public record Checkpoint(Position position, Members members, Position lastUndated) {
+public record Checkpoint(Position position, Members members, List<Mark> marks) {
     // A label is a stored format: a protobuf message in which each server's id is URL-encoded, with a suffix.
     private static final int INDEX = 1;
     private static final int TERM = 2;
     private static final int CURRENT = 3;
     private static final int OUTGOING = 4;
-    private static final int UNDATED_INDEX = 100;
-    private static final int UNDATED_TERM = 101;
+    // Release 0.3.0 wrote fields 100 and 101, which are not read.
+    private static final int MARKS = 102;
     private static final String SUFFIX = ":1";
-
-    /** For a log that has no dated term. */
-    public Checkpoint(Position position, Members members) {
-        this(position, members, position);
-    }
 
     public long index() {
         return position.index();
@@ -39,25 +34,24 @@ public record Checkpoint(Position position, Members members, Position lastUndate
                 .addField(TERM, number(position.term()))
                 .addField(CURRENT, names(members.current()))
                 .addField(OUTGOING, names(members.outgoing()))
-                .addField(UNDATED_INDEX, number(lastUndated.index()))
-                .addField(UNDATED_TERM, number(lastUndated.term()))
+                .addField(
+                        MARKS,
+                        UnknownFieldSet.Field.newBuilder()
+                                .addLengthDelimited(ByteString.copyFrom(Mark.encode(marks)))
+                                .build())
                 .build()
                 .toByteArray();
     }
 
     public static Checkpoint ofLabel(byte[] label) throws InvalidProtocolBufferException {
         UnknownFieldSet fields = UnknownFieldSet.parseFrom(label);
-        Position position = position(fields, TERM, INDEX);
         return new Checkpoint(
-                position,
+                new Position(
+                        fields.getField(TERM).getVarintList().getFirst(),
+                        fields.getField(INDEX).getVarintList().getFirst()),
                 new Members(ids(fields.getField(CURRENT)), ids(fields.getField(OUTGOING))),
-                fields.hasField(UNDATED_TERM) ? position(fields, UNDATED_TERM, UNDATED_INDEX) : position);
-    }
-
-    private static Position position(UnknownFieldSet fields, int term, int index) {
-        return new Position(
-                fields.getField(term).getVarintList().getFirst(),
-                fields.getField(index).getVarintList().getFirst());
+                Mark.decode(ByteString.copyFrom(fields.getField(MARKS).getLengthDelimitedList())
+                        .asReadOnlyByteBuffer()));
     }
 
     private static UnknownFieldSet.Field number(long value) {

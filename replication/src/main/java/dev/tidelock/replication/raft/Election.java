@@ -26,13 +26,15 @@ final class Election {
     /** An heir's call for votes takes a round trip to come, and no link with a longer one could keep a leader. */
     private static final long HEIRS_TURN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The survivors that an operator names skip this many terms, since others may remember those of the lost copies. */
+    private static final long TERMS_SKIPPED_BY_SURVIVORS = 10_000;
+
     private record Campaign(boolean pre, long nonce, Set<String> grants) {}
 
     private final Raft raft;
     private final Host host;
     private final Map<String, Long> mayGiveWayAgainNanos = new HashMap<>();
     private @Nullable Campaign campaign;
-    private boolean hadLeader;
     private long dueNanos;
     private @Nullable String watchedHeir;
     private long retryNanos = FIRST_RETRY_NANOS;
@@ -63,7 +65,6 @@ final class Election {
 
     /** There is a leader, so the next election begins afresh. */
     void settle() {
-        hadLeader = true;
         campaign = null;
         dueNanos = 0;
         watchedHeir = null;
@@ -108,7 +109,8 @@ final class Election {
 
     /** The others' votes are asked for while its own is being saved. */
     void askForVotes() {
-        raft.enterTerm(hadLeader ? raft.term() + 1 : Terms.firstAfterStart(raft.term(), host.date()), raft.self);
+        long earliest = raft.plan.forced() ? raft.gate.spentTerm() + TERMS_SKIPPED_BY_SURVIVORS : 0;
+        raft.enterTerm(Math.max(raft.term() + 1, earliest), raft.self);
         var begun = new Campaign(false, host.randomLong(), new HashSet<>());
         campaign = begun;
         awaitWinner();

@@ -27,6 +27,7 @@ import dev.tidelock.replication.storage.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message and its group, on the wire: the length of the head, the head with every field, and then the payloads.
@@ -42,11 +43,13 @@ public record Envelope(String groupId, Message message) {
                 out.kind('a')
                         .numbers(m.term(), m.commitIndex())
                         .position(m.previous())
+                        .historyIfAny(m.history())
                         .entries(m.entries());
             case Saved m -> out.kind('s').numbers(m.term(), m.index());
             case Mismatch m ->
                 out.kind('m').numbers(m.term(), m.previousIndex()).position(m.hint());
-            case Offer m -> out.kind('o').numbers(m.term()).position(m.snapshot());
+            case Offer m ->
+                out.kind('o').numbers(m.term()).position(m.snapshot()).history(m.history());
             case Resign m -> out.kind('r').numbers(m.term()).text(m.successor());
             case VoteRequest m ->
                 out.kind('v').numbers(m.term()).flag(m.pre()).position(m.last()).numbers(m.nonce());
@@ -82,7 +85,7 @@ public record Envelope(String groupId, Message message) {
             case 'a' -> reader.append();
             case 's' -> new Saved(in.readLong(), in.readLong());
             case 'm' -> new Mismatch(in.readLong(), in.readLong(), reader.position());
-            case 'o' -> new Offer(in.readLong(), reader.position());
+            case 'o' -> new Offer(in.readLong(), reader.position(), reader.history());
             case 'r' -> new Resign(in.readLong(), in.readUTF());
             case 'v' -> new VoteRequest(in.readLong(), in.readBoolean(), reader.position(), in.readLong());
             case 'b' -> new Ballot(in.readLong(), in.readLong(), in.readBoolean());
@@ -139,6 +142,16 @@ public record Envelope(String groupId, Message message) {
             return this;
         }
 
+        Writer history(History history) {
+            return payload(UnsafeByteOperations.unsafeWrap(Mark.encode(history.marks())))
+                    .position(history.last())
+                    .position(history.committed());
+        }
+
+        Writer historyIfAny(@Nullable History history) {
+            return history == null ? flag(false) : flag(true).history(history);
+        }
+
         void entries(List<Entry> entries) {
             head.writeInt(entries.size());
             for (Entry entry : entries) {
@@ -157,12 +170,12 @@ public record Envelope(String groupId, Message message) {
         void answer(Answer answer) {
             numbers(answer.term())
                     .position(answer.position())
-                    .position(answer.committed())
+                    .history(answer.history())
                     .flag(answer.leads());
             answer.members().writeTo(head);
             position(answer.change().position());
             answer.change().before().writeTo(head);
-            flag(answer.incomplete());
+            flag(answer.incomplete()).flag(answer.putBack());
         }
     }
 
@@ -189,16 +202,21 @@ public record Envelope(String groupId, Message message) {
             return UnsafeByteOperations.unsafeWrap(payload());
         }
 
+        History history() {
+            return new History(Mark.decode(payload()), position(), position());
+        }
+
         Append append() {
             long term = head.readLong();
             long commitIndex = head.readLong();
             Position previous = position();
+            History history = head.readBoolean() ? history() : null;
             List<Entry> entries = new ArrayList<>();
             for (int left = head.readInt(); left > 0; left--) {
                 entries.add(new Entry(
                         previous.index() + entries.size() + 1, head.readLong(), head.readBoolean(), payload()));
             }
-            return new Append(term, previous, entries, commitIndex);
+            return new Append(term, previous, entries, commitIndex, history);
         }
 
         Promise promise() {
@@ -215,10 +233,11 @@ public record Envelope(String groupId, Message message) {
             return new Answer(
                     head.readLong(),
                     position(),
-                    position(),
+                    history(),
                     head.readBoolean(),
                     Members.readFrom(head),
                     new Answer.Change(position(), Members.readFrom(head)),
+                    head.readBoolean(),
                     head.readBoolean());
         }
     }

@@ -2,6 +2,7 @@ package dev.tidelock.replication.raft;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import dev.tidelock.replication.GroupStatus.Stop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>Open: it takes the highest term heard, with its vote in that term spent, and accepts entries. The most
  *       up-to-date position heard is its floor. It votes for no candidate below that, itself included.
  *   <li>While it is below its floor and has no leader it asks again, since the floor may name an entry that was never
- *       committed and has vanished. It stays open meanwhile, having forgotten nothing more.
+ *       committed and has vanished. It stays open meanwhile, having forgotten nothing more. The floor never
+ *       sinks below the {@link KnownCommit}.
  * </ol>
  *
- * A copy whose {@link Promise} still stands need not hear from the third. It goes on keeping that promise, which so
+ * The answers may show that this copy is of {@linkplain Forks another history}, or that the group must {@linkplain Stop stop}.
+ * A stopped copy goes on asking, so the right files end the stop as an operator does.
+ *
+ * <p>A copy whose {@link Promise} still stands need not hear from the third. It goes on keeping that promise, which so
  * serves the next start too.
  */
 final class Gate {
@@ -42,7 +47,10 @@ final class Gate {
     private boolean open;
     private long spentTerm;
     private Position floor = Position.EMPTY;
-    private boolean stranded;
+    private @Nullable Stop stop;
+
+    /** Whether the last pass found a stop. Its answers were of different times, so only the next can confirm that. */
+    private boolean stopSuspected;
 
     /** By holder, from the first pass. */
     private final Map<String, Promise> vouched = new TreeMap<>();
@@ -63,17 +71,17 @@ final class Gate {
     }
 
     Position floor() {
-        return floor;
+        return Comparators.max(floor, raft.knownCommit.position());
     }
 
-    /** Whether all have answered, and {@linkplain Census#isStranded none has the records}. */
-    boolean isStranded() {
-        return stranded;
+    @Nullable
+    Stop stop() {
+        return stop;
     }
 
     /** Whether this copy may vote, in a term, for a candidate whose log ends at a position. */
     boolean mayElect(long term, Position candidate) {
-        return open && term > spentTerm && candidate.reaches(floor);
+        return open && term > spentTerm && candidate.reaches(floor());
     }
 
     long dueNanos() {
@@ -103,6 +111,8 @@ final class Gate {
     }
 
     void stopAsking() {
+        stopSuspected = false;
+        stop = null;
         firstPass = null;
         pass = null;
     }
@@ -154,48 +164,58 @@ final class Gate {
 
     private void review(Census census) {
         standing().forEach(census::excuseThird);
-        Optional<String> rival = open ? Optional.empty() : rivalIn(census);
-        if (rival.isPresent()) {
-            host.diverged(rival.get());
-            return;
+        if (census.isStray()) {
+            host.setAside("it is not of the history that the other copies have");
+        } else if (census.missing().isEmpty()) {
+            conclude(census);
         }
-        if (!census.missing().isEmpty()) {
-            return;
-        }
-        // If it is stranded the pass begins again, since this copy's own answer may change too.
+    }
+
+    private void conclude(Census census) {
+        Census first = firstPass;
+        firstPass = null;
         pass = null;
         whySilent.clear();
-        stranded = census.isStranded();
-        if (stranded) {
-            return;
-        }
-        Census first = firstPass;
-        if (first == null) {
+        Optional<Stop> found = census.stop(first == null ? Position.EMPTY : first.committed());
+        boolean confirmed = stopSuspected;
+        stopSuspected = found.isPresent();
+        if (found.equals(Optional.of(Stop.BEHIND))) {
+            stop = Stop.BEHIND;
+            if (census.hasServingLeader() && !census.reaches(raft.knownCommit.position())) {
+                host.setAside("it was catching up with a history that the serving copies do not have");
+            }
+        } else if (found.isPresent()) {
+            stop = confirmed ? found.get() : stop;
+        } else if (first == null) {
             firstPass = census;
             ask();
-            return;
+        } else {
+            stop = null;
+            letIn(first, census);
         }
-        firstPass = null;
-        floor = Comparators.max(first.floor(), census.floor());
+    }
+
+    private void letIn(Census first, Census second) {
+        floor = Comparators.max(first.floor(), second.floor());
+        if (!raft.plan.forced()) {
+            raft.knownCommit.raiseTo(first.committed());
+        }
         if (!open) {
             open = true;
             inherited().ifPresent(raft.pairing::inherit);
             vouched.clear();
-            spentTerm = Math.max(first.highestTerm(), census.highestTerm());
+            spentTerm = Math.max(first.highestTerm(), second.highestTerm());
             raft.admit(spentTerm);
         }
     }
 
-    /** A server whose history must replace this copy's. Logs that are first dated between the passes are just being upgraded. */
-    private Optional<String> rivalIn(Census census) {
-        return census.outvotes(raft.log)
-                .or(() -> census.wentOnUndated(raft.log))
-                .or(() -> firstPass == null ? census.wentOnDated(raft.log) : Optional.empty());
+    long spentTerm() {
+        return spentTerm;
     }
 
     String waitingFor() {
-        if (stranded) {
-            return "an operator: the data of every copy is damaged or missing";
+        if (stop != null) {
+            return "an operator: " + stop.reason();
         }
         List<String> missing = pass == null ? List.of() : pass.missing();
         return missing.isEmpty()

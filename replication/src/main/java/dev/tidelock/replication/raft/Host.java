@@ -1,16 +1,12 @@
 package dev.tidelock.replication.raft;
 
 import dev.tidelock.replication.storage.Entry;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** All that a {@link Raft} can reach. No method may block, or call it back before returning. */
 public interface Host {
     long nowNanos();
-
-    /** The time of day, which may be wrong. Only the order of {@linkplain Terms two histories} rests on it. */
-    Instant date();
 
     long randomLong();
 
@@ -28,8 +24,11 @@ public interface Host {
     /** Called at each of the leader's heartbeats until {@link Raft#snapshotSaved} says that it has arrived. */
     void fetchSnapshot(String leader);
 
-    /** What this copy has may be of a history that was given up. The run must end, and the next start empty. */
-    void diverged(String server);
+    /** This copy is of another history than its group. The run must end, its files be kept apart, and the next start empty. */
+    void setAside(String reason);
+
+    /** The run must end, and the next go through the {@link Gate} with the same files. */
+    void restart(String reason);
 
     /** Whether something beside the copies says that the group has held records. */
     boolean hadRecords();

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy's work as the leader of one term. Its first entry lists the members, and commits all before it.
+ * A copy's work as the leader of one term. Its first entry holds the members and a {@link Mark}, and commits all before it.
  *
  * <p>Members change through a joint entry, in which a majority of the old and one of the new both count. A leader never
  * logs a list that leaves it out, nor sends one to a server that it leaves out. So whoever is needed for a majority is
@@ -66,7 +66,7 @@ public final class Leader {
     }
 
     void begin() {
-        appendMembers(log.members());
+        append(true, Mark.payload(log.members(), host.randomLong()));
     }
 
     public long term() {
@@ -246,7 +246,7 @@ public final class Leader {
 
     private void track(String server) {
         if (!server.equals(raft.self)) {
-            followers.computeIfAbsent(server, _ -> new Progress(server, term, host, log));
+            followers.computeIfAbsent(server, _ -> new Progress(server, term, host, log, raft::history));
         }
     }
 
@@ -275,6 +275,7 @@ public final class Leader {
         // An entry of an earlier term can be on a majority, and yet be replaced.
         if (reached >= firstIndex && holdEndsNanos == NOT_HELD) {
             log.commitTo(reached);
+            raft.knownCommit.raiseTo(new Position(term, reached));
         }
         if (successor != null) {
             advanceHandover(successor);

@@ -3,16 +3,27 @@ package dev.tidelock.replication.raft;
 import com.google.protobuf.ByteString;
 import dev.tidelock.replication.storage.Entry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the copies of a group tell each other. Any message may be lost, late or repeated. */
 public sealed interface Message {
     /** A message that counts only in its sender's term. */
     sealed interface InTerm extends Message {
         long term();
+
+        /** A leader shows its own to a follower that has yet to acknowledge anything, or is behind. */
+        default @Nullable History history() {
+            return null;
+        }
     }
 
     /** The leader's entries after {@code previous}. With none it is a heartbeat, or a probe. */
-    record Append(long term, Position previous, List<Entry> entries, long commitIndex) implements InTerm {}
+    record Append(
+            long term,
+            Position previous,
+            List<Entry> entries,
+            long commitIndex,
+            @Nullable History history) implements InTerm {}
 
     /** The follower's disk has the leader's log up to the index. */
     record Saved(long term, long index) implements InTerm {}
@@ -21,7 +32,7 @@ public sealed interface Message {
     record Mismatch(long term, long previousIndex, Position hint) implements InTerm {}
 
     /** The follower needs entries that the leader has only in its snapshot, which ends there. */
-    record Offer(long term, Position snapshot) implements InTerm {}
+    record Offer(long term, Position snapshot, History history) implements InTerm {}
 
     /** The leader has stopped leading. If it names a successor, that one has its whole log and campaigns at once. */
     record Resign(long term, String successor) implements InTerm {}

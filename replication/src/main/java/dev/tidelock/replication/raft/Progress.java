@@ -6,6 +6,7 @@ import dev.tidelock.replication.storage.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 
 /**
  * A leader's dealings with one follower. It streams entries without waiting for replies. When the follower lacks one,
@@ -25,6 +26,7 @@ final class Progress {
     private final long term;
     private final Host host;
     private final RaftLog log;
+    private final Supplier<History> history;
     private final Queue<Flight> flights = new ArrayDeque<>();
     private long bytesInFlight;
     private long matchIndex;
@@ -40,11 +42,12 @@ final class Progress {
     private long goalNanos = currentNanos;
     private long goalIndex;
 
-    Progress(String server, long term, Host host, RaftLog log) {
+    Progress(String server, long term, Host host, RaftLog log, Supplier<History> history) {
         this.server = server;
         this.term = term;
         this.host = host;
         this.log = log;
+        this.history = history;
         nextIndex = log.last().index() + 1;
         repliedNanos = host.nowNanos();
     }
@@ -111,7 +114,10 @@ final class Progress {
     }
 
     private void send(List<Entry> entries) {
-        host.send(server, new Append(term, log.positionAt(nextIndex - 1), entries, log.commitIndex()));
+        // A follower that keeps up has compared the two already.
+        boolean shows = matchIndex == 0 || probing || (entries.isEmpty() && sentIndex() < log.commitIndex());
+        History shown = shows ? history.get() : null;
+        host.send(server, new Append(term, log.positionAt(nextIndex - 1), entries, log.commitIndex(), shown));
         if (!entries.isEmpty()) {
             long bytes = 0;
             for (Entry entry : entries) {
@@ -134,7 +140,7 @@ final class Progress {
 
     private void probe() {
         if (nextIndex <= log.baseIndex()) {
-            host.send(server, new Message.Offer(term, log.snapshot()));
+            host.send(server, new Message.Offer(term, log.snapshot(), history.get()));
         } else {
             send(List.of());
         }

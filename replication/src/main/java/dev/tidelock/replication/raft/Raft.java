@@ -43,7 +43,7 @@ public final class Raft {
     /**
      * Whom a copy expects to find.
      *
-     * @param members the first campaigns first
+     * @param members the first campaigns first; and if survivors are forks, the earlier one is kept
      * @param forced whether an operator has declared them the only survivors
      */
     public record Plan(List<String> members, boolean forced) {}
@@ -53,6 +53,7 @@ public final class Raft {
     final Host host;
     final Writes writes;
     final RaftLog log;
+    final KnownCommit knownCommit;
     final Gate gate;
     final Pairing pairing;
     final Election election;
@@ -60,6 +61,9 @@ public final class Raft {
     private long term;
     private String votedFor;
     private boolean incomplete;
+    private boolean putBack;
+    private boolean reachedFloor;
+    private boolean caughtUp;
     private @Nullable String leader;
     private long leaderHeardNanos;
     private boolean hasFollowed;
@@ -74,6 +78,7 @@ public final class Raft {
         writes = new Writes(host);
         custody = new Custody(host::randomLong, host::send);
         log = new RaftLog(host, writes, stored, Members.of(plan.members()), custody::keepOnly);
+        knownCommit = new KnownCommit(log, writes, stored.committed);
         gate = new Gate(this);
         pairing = new Pairing(this);
         election = new Election(this);
@@ -81,6 +86,7 @@ public final class Raft {
         term = Math.max(stored.term, log.last().term());
         votedFor = term == stored.term ? stored.votedFor : "";
         incomplete = stored.incomplete;
+        putBack = stored.putBack;
     }
 
     public long term() {
@@ -114,18 +120,17 @@ public final class Raft {
         return gate.mayElect(term + 1, log.last());
     }
 
+    /** Whether it has reached its floor at some time since its start, and saved all that. */
+    public boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
     public long commitIndex() {
         return log.commitIndex();
     }
 
     public Position lastPosition() {
         return log.last();
-    }
-
-    /** See {@link dev.tidelock.replication.Group#upgradedAfter}. */
-    public Position upgradedAfter() {
-        Position undated = log.lastUndated(log.last().index());
-        return Terms.isDated(log.last().term()) && !Terms.isDated(undated.term()) ? undated : Position.EMPTY;
     }
 
     /** Whether the log has this very entry, and so all that it had before it. */
@@ -292,6 +297,11 @@ public final class Raft {
             election.preVote(from, request);
             return;
         }
+        History shown = message.history();
+        if (shown != null && message.term() >= term && shown.isForkOf(history())) {
+            meetFork(from);
+            return;
+        }
         if (message.term() > term) {
             enterTerm(message.term(), "");
         } else if (message.term() < term) {
@@ -302,8 +312,8 @@ public final class Raft {
             return;
         }
         switch (message) {
-            case Append append when contradicts(append) -> host.diverged(from);
-            case Offer offer when log.contradicts(offer.snapshot()) -> host.diverged(from);
+            case Append append when contradicts(append) -> yieldTo(from);
+            case Offer offer when log.contradicts(offer.snapshot()) -> yieldTo(from);
             case Append append -> append(from, append);
             case Offer offer -> consider(from, offer);
             case Message.Pair _ -> pairing.want(from);
@@ -318,6 +328,18 @@ public final class Raft {
         }
     }
 
+    /** Only the gate hears enough copies to judge a fork. One that an operator has given up is ignored. */
+    private void meetFork(String server) {
+        if (!plan.forced() && (leader == null || log.members().all().contains(server))) {
+            host.restart(server + " leads another history");
+        }
+    }
+
+    /** For what marks do not show: a fork within one term, or from before there were marks. */
+    private void yieldTo(String server) {
+        host.setAside("it has committed other entries than its leader, " + server);
+    }
+
     private boolean contradicts(Append append) {
         long committed = Math.min(
                 log.commitIndex() - append.previous().index(), append.entries().size());
@@ -327,6 +349,9 @@ public final class Raft {
 
     private void append(String from, Append append) {
         follow(from);
+        if (append.history() != null) {
+            knownCommit.raiseTo(append.history().committed());
+        }
         Position previous = append.previous();
         if (!log.matches(previous)) {
             long hintIndex = Math.max(log.lastPossibleMatch(previous), log.commitIndex());
@@ -336,12 +361,20 @@ public final class Raft {
         long matchIndex = previous.index() + append.entries().size();
         log.merge(append.entries());
         log.commitTo(Math.min(append.commitIndex(), matchIndex));
+        noteCommit(Math.min(append.commitIndex(), matchIndex));
         acknowledge(from, matchIndex);
         noteIfComplete();
     }
 
+    private void noteCommit(long index) {
+        if (index >= log.baseIndex() && log.positionAt(index).term() == term) {
+            knownCommit.raiseTo(new Position(term, index));
+        }
+    }
+
     private void consider(String from, Offer offer) {
         follow(from);
+        knownCommit.raiseTo(offer.history().committed());
         if (log.matches(offer.snapshot())) {
             log.commitTo(offer.snapshot().index());
             acknowledge(from, offer.snapshot().index());
@@ -414,6 +447,7 @@ public final class Raft {
         }
         if (plan.forced()) {
             log.forceMembers(Members.of(plan.members()), term);
+            knownCommit.forgetIfBehind();
         }
         log.releaseThrough(log.baseIndex());
         noteIfComplete();
@@ -446,10 +480,20 @@ public final class Raft {
     }
 
     private void noteIfComplete() {
-        if (incomplete && hasReachedFloor()) {
+        if (reachedFloor || !hasReachedFloor()) {
+            return;
+        }
+        reachedFloor = true;
+        if (incomplete || putBack) {
             incomplete = false;
+            putBack = false;
             writes.issue(new Write.Complete());
         }
+        writes.afterSaved(() -> caughtUp = true);
+    }
+
+    History history() {
+        return new History(log.marksThrough(log.last().index()), log.last(), knownCommit.position());
     }
 
     String votedFor() {
@@ -465,7 +509,8 @@ public final class Raft {
         Position committed = log.positionAt(log.commitIndex());
         // A copy that is only about to join cannot lead, so nobody could reach a floor that it alone has.
         Position position = log.members().all().contains(self) ? log.last() : committed;
-        return new Answer(term, position, committed, leading != null, log.members(), log.lastChange(), lacksRecords);
+        return new Answer(
+                term, position, history(), leading != null, log.members(), log.lastChange(), lacksRecords, putBack);
     }
 
     /** {@code serving} says whether the state machine has been told that it leads. */
@@ -474,8 +519,8 @@ public final class Raft {
         Role role = Role.FOLLOWER;
         String waitingFor = null;
         List<GroupStatus.Copy> copies = List.of();
-        if (!gate.isOpen()) {
-            role = gate.isStranded() ? Role.STRANDED : Role.ASKING;
+        if (!gate.isOpen() || gate.stop() != null) {
+            role = gate.stop() != null ? Role.STRANDED : Role.ASKING;
             waitingFor = gate.waitingFor();
         } else if (leading != null && serving) {
             role = Role.LEADER;
@@ -491,6 +536,17 @@ public final class Raft {
                     pairing.waitingFor().orElse("a leader, which takes a majority of " + String.join(", ", members));
         }
         String known = leading != null && !serving ? null : leader;
-        return new GroupStatus(role, term, known, members, appliedIndex, logBytes, copies, waitingFor);
+        return new GroupStatus(
+                role,
+                term,
+                known,
+                members,
+                appliedIndex,
+                log.last().index(),
+                logBytes,
+                copies,
+                putBack,
+                gate.stop(),
+                waitingFor);
     }
 }

@@ -30,9 +30,11 @@ final class RaftLog {
     private final NavigableMap<Long, Long> terms;
     private final NavigableMap<Long, Members> members;
 
+    /** By index. They outlast the entries that held them. */
+    private final NavigableMap<Long, Mark> marks;
+
     private long baseIndex;
     private Position snapshot;
-    private Position lastUndatedInSnapshot;
     private long commitIndex;
     private Position last;
     private long savedIndex;
@@ -52,13 +54,15 @@ final class RaftLog {
         this.onMembers = onMembers;
         this.host = host;
         this.writes = writes;
-        Checkpoint start = stored.snapshot != null ? stored.snapshot : new Checkpoint(Position.EMPTY, expected);
+        Checkpoint start =
+                stored.snapshot != null ? stored.snapshot : new Checkpoint(Position.EMPTY, expected, List.of());
         terms = stored.terms;
         members = stored.members;
         terms.put(start.index(), start.position().term());
         members.put(start.index(), start.members());
         snapshot = start.position();
-        lastUndatedInSnapshot = start.lastUndated();
+        marks = stored.marks;
+        start.marks().forEach(this::keep);
         baseIndex = start.index();
         commitIndex = start.index();
         last = positionAt(Math.max(start.index(), stored.lastIndex));
@@ -111,11 +115,6 @@ final class RaftLog {
                 : !positionAt(position.index()).equals(position);
     }
 
-    /** Whether this log surely does not have the entry. */
-    boolean lacks(Position position) {
-        return !matches(position) || contradicts(position);
-    }
-
     /** The last index at which this log may agree with one that has {@code other}. It may lie before the base. */
     long lastPossibleMatch(Position other) {
         long index = Math.min(other.index(), last.index());
@@ -160,16 +159,19 @@ final class RaftLog {
 
     Checkpoint checkpointAt(long index) {
         return new Checkpoint(
-                positionAt(index), requireNonNull(members.floorEntry(index)).getValue(), lastUndated(index));
+                positionAt(index), requireNonNull(members.floorEntry(index)).getValue(), marksThrough(index));
     }
 
-    /** The last entry through an index whose term is not {@linkplain Terms dated}. It may lie before the base. */
-    Position lastUndated(long throughIndex) {
-        long index = throughIndex;
-        while (index >= baseIndex && Terms.isDated(positionAt(index).term())) {
-            index = requireNonNull(terms.floorKey(index)) - 1;
-        }
-        return index >= baseIndex ? positionAt(index) : lastUndatedInSnapshot;
+    /** The latest ones, in order. */
+    List<Mark> marksThrough(long index) {
+        return marks.headMap(index, true).descendingMap().values().stream()
+                .limit(History.MAX_MARKS)
+                .toList()
+                .reversed();
+    }
+
+    private void keep(Mark mark) {
+        marks.put(mark.index(), mark);
     }
 
     /** Takes entries that follow on from one that {@link #matches}. Those that it has already are left as they are. */
@@ -194,6 +196,7 @@ final class RaftLog {
             if (entry.membership()) {
                 Members listed = Members.ofPayload(entry.payload());
                 members.put(entry.index(), listed);
+                Mark.of(entry, listed).ifPresent(this::keep);
                 onMembers.accept(listed);
                 if (entry.term() > forcedInTerm && listed.equals(forced)) {
                     forcedUntilIndex = Math.min(forcedUntilIndex, entry.index());
@@ -253,6 +256,8 @@ final class RaftLog {
             tail.dropFrom(0);
             terms.clear();
             members.clear();
+            marks.clear();
+            saved.marks().forEach(this::keep);
             terms.put(saved.index(), saved.position().term());
             members.put(saved.index(), saved.members());
             onMembers.accept(saved.members());
@@ -263,7 +268,6 @@ final class RaftLog {
             writes.issue(new Write.Restart(saved.index() + 1));
         }
         snapshot = saved.position();
-        lastUndatedInSnapshot = saved.lastUndated();
         commitTo(saved.index());
     }
 
@@ -273,6 +277,9 @@ final class RaftLog {
         baseIndex = Math.max(baseIndex, index);
         terms.headMap(requireNonNull(terms.floorKey(baseIndex))).clear();
         members.headMap(requireNonNull(members.floorKey(baseIndex))).clear();
+        marksThrough(baseIndex).stream()
+                .findFirst()
+                .ifPresent(oldest -> marks.headMap(oldest.index()).clear());
         writes.issue(new Write.Release(baseIndex + 1));
     }
 
@@ -287,6 +294,7 @@ final class RaftLog {
         tail.dropFrom(index);
         terms.tailMap(index).clear();
         members.tailMap(index).clear();
+        marks.tailMap(index).clear();
         forcedUntilIndex = forcedUntilIndex < index ? forcedUntilIndex : Long.MAX_VALUE;
         last = positionAt(index - 1);
         savedIndex = Math.min(savedIndex, index - 1);

@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 public final class Stored {
     final NavigableMap<Long, Long> terms = new TreeMap<>();
     final NavigableMap<Long, Members> members = new TreeMap<>();
+    final NavigableMap<Long, Mark> marks = new TreeMap<>();
     long lastIndex;
     long term;
     String votedFor = "";
     boolean incomplete;
+    boolean putBack;
+    Position committed = Position.EMPTY;
 
     @Nullable
     Checkpoint snapshot;
@@ -23,7 +26,9 @@ public final class Stored {
             terms.put(entry.index(), entry.term());
         }
         if (entry.membership()) {
-            members.put(entry.index(), Members.ofPayload(entry.payload()));
+            Members listed = Members.ofPayload(entry.payload());
+            members.put(entry.index(), listed);
+            Mark.of(entry, listed).ifPresent(mark -> marks.put(mark.index(), mark));
         }
         lastIndex = entry.index();
     }
@@ -32,6 +37,7 @@ public final class Stored {
     public void clearLog() {
         terms.clear();
         members.clear();
+        marks.clear();
         lastIndex = 0;
     }
 
@@ -47,5 +53,15 @@ public final class Stored {
     /** Damage has cost it records, and it has not caught up since. */
     public void setIncomplete(boolean incomplete) {
         this.incomplete = incomplete;
+    }
+
+    /** See {@link Answer#putBack}. */
+    public void setPutBack(boolean putBack) {
+        this.putBack = putBack;
+    }
+
+    /** The last {@link Write.Committed}. */
+    public void setCommitted(Position committed) {
+        this.committed = committed;
     }
 }

@@ -17,6 +17,9 @@ public sealed interface Write {
     /** A saved snapshot covers the entries before this one, and they will not be read again. */
     record Release(long firstIndex) implements Write {}
 
-    /** The copy has got back what damage cost it. */
+    /** See {@link KnownCommit}. */
+    record Committed(Position position) implements Write {}
+
+    /** The copy has got back what damage, or being put back, may have cost it. */
     record Complete() implements Write {}
 }

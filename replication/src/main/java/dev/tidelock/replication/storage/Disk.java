@@ -28,6 +28,9 @@ public interface Disk {
         DIRECTORY
     }
 
+    /** When a file was made and last written. Where the file system keeps no birth time, both are the latter. */
+    record Times(long bornMicros, long modifiedMicros) {}
+
     /** An open file. It outlives its name. */
     interface File extends Closeable {
         long size() throws IOException;
@@ -46,6 +49,8 @@ public interface Disk {
 
     /** Throws if it cannot tell, so that a file that is out of reach never passes for a missing one. */
     Kind kind(Path path) throws IOException;
+
+    Times times(Path file) throws IOException;
 
     /** Sorted. */
     List<Path> list(Path directory) throws IOException;

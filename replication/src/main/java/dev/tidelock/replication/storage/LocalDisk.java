@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The machine's own file system. */
 final class LocalDisk implements Disk {
@@ -29,6 +30,14 @@ final class LocalDisk implements Disk {
             }
             return Kind.NOTHING;
         }
+    }
+
+    @Override
+    public Times times(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        return new Times(
+                attributes.creationTime().to(TimeUnit.MICROSECONDS),
+                attributes.lastModifiedTime().to(TimeUnit.MICROSECONDS));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidelock.replication.storage;
 
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A copy's open files: {@code vote}, {@code data/log}, {@code data/outline} and {@code data/snapshots} in its folder. Names that it would not
- * give are left alone. It has no thread or clock.
+ * A copy's open files: {@code vote}, a {@link Seal}, {@code data/history}, {@code data/log}, {@code data/outline} and
+ * {@code data/snapshots} in its folder. Names that it would not give are left alone. It has no thread or clock.
  *
  * <ul>
  *   <li>What a change has returned from is durable, and so is all that {@link #open} shows.
@@ -22,7 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class Storage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
     private static final String INCOMPLETE = "incomplete";
-    private static final String DATA = "data";
     private static final String ASIDE = "damaged";
 
     private final Disk disk;
@@ -33,6 +33,8 @@ public final class Storage implements Closeable {
     private final SnapshotStore snapshots;
     private final Log log;
     private final VoteFile votes;
+    private final HistoryFile history;
+    private final boolean putBack;
     private volatile boolean incomplete;
 
     /**
@@ -52,26 +54,25 @@ public final class Storage implements Closeable {
         return new Storage(disk, directory, options, reader);
     }
 
-    /** Moves the records of closed files to where damaged ones go. The vote stays. */
-    public static void setAside(Disk disk, Path directory) throws IOException {
-        disk.delete(directory.resolve(ASIDE));
-        disk.move(directory.resolve(DATA), directory.resolve(ASIDE));
-    }
-
     private Storage(Disk disk, Path directory, Options options, Consumer<Entry> reader) throws IOException {
         this.disk = disk;
         this.directory = directory;
         this.options = options;
-        data = directory.resolve(DATA);
+        var folder = new CopyFolder(disk, directory);
+        data = folder.data();
         aside = directory.resolve(ASIDE);
         disk.ensureDirectory(directory);
-        votes = new VoteFile(disk, directory.resolve("vote"));
+        putBack = folder.checkSeal();
+        Closer opened = Closer.create();
         try {
+            votes = opened.register(new VoteFile(disk, folder.vote()));
             incomplete = disk.kind(directory.resolve(INCOMPLETE)) != Disk.Kind.NOTHING;
             snapshots = openSnapshots();
+            history = opened.register(new HistoryFile(disk, data));
+            // This also saves the name of the history.
             log = openLog(reader);
         } catch (IOException e) {
-            votes.close();
+            opened.close();
             throw e;
         }
     }
@@ -92,7 +93,8 @@ public final class Storage implements Closeable {
                 disk.move(store.folder(store.index()), aside);
             } else {
                 admitLoss(damage);
-                setAside(disk, directory);
+                disk.delete(aside);
+                disk.move(data, aside);
             }
         }
     }
@@ -151,6 +153,15 @@ public final class Storage implements Closeable {
         return votes;
     }
 
+    public HistoryFile history() {
+        return history;
+    }
+
+    /** Whether its seal was broken when it was opened. */
+    public boolean wasPutBack() {
+        return putBack;
+    }
+
     public SnapshotStore snapshots() {
         return snapshots;
     }
@@ -164,11 +175,13 @@ public final class Storage implements Closeable {
     public void markComplete() throws IOException {
         disk.delete(directory.resolve(INCOMPLETE));
         incomplete = false;
+        Seal.write(disk, directory);
     }
 
     @Override
     public void close() throws IOException {
         try (votes;
+                history;
                 log) {
             snapshots.close();
         }

@@ -58,6 +58,11 @@ public final class WatchedDisk implements Disk {
     }
 
     @Override
+    public Times times(Path file) throws IOException {
+        return ask(() -> disk.times(file));
+    }
+
+    @Override
     public List<Path> list(Path directory) throws IOException {
         return ask(() -> disk.list(directory));
     }

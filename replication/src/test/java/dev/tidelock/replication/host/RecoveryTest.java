@@ -26,7 +26,7 @@ class RecoveryTest {
             for (long index = 1; index <= 3; index++) {
                 storage.log().append(List.of(new Entry(index, 1, false, ByteBuffer.allocate(1))));
             }
-            var snapshot = new Checkpoint(new Position(snapshotTerm, 2), Members.of(List.of("a")));
+            var snapshot = new Checkpoint(new Position(snapshotTerm, 2), Members.of(List.of("a")), List.of());
             Recovery.adopt(snapshot, storage.log(), new Stored());
             assertThat(storage.log().lastIndex()).isEqualTo(lastIndex);
         }

@@ -3,7 +3,6 @@ package dev.tidelock.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.replication.storage.Entry;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -19,6 +18,7 @@ final class Actor implements Host {
     // The disk.
     final NavigableMap<Long, Entry> entries = new TreeMap<>();
     Write.Vote vote = new Write.Vote(0, "");
+    Position committed = Position.EMPTY;
 
     @Nullable
     Checkpoint snapshot;
@@ -30,6 +30,7 @@ final class Actor implements Host {
     private final Queue<Runnable> reads = new ArrayDeque<>();
     private @Nullable Raft raft;
     private @Nullable String fetchingFrom;
+    private boolean stray;
 
     Actor(Stage stage, String id) {
         this.stage = stage;
@@ -52,6 +53,7 @@ final class Actor implements Host {
         var stored = new Stored();
         entries.tailMap(snapshot == null ? 0 : snapshot.index(), false).values().forEach(stored::add);
         stored.setVote(vote.term(), vote.votedFor());
+        stored.setCommitted(committed);
         if (snapshot != null) {
             stored.setSnapshot(snapshot);
         }
@@ -70,6 +72,7 @@ final class Actor implements Host {
         crash();
         entries.clear();
         vote = new Write.Vote(0, "");
+        committed = Position.EMPTY;
         snapshot = null;
     }
 
@@ -90,6 +93,12 @@ final class Actor implements Host {
 
     /** Lets the disk do all that it has been asked. */
     void work() {
+        if (stray) {
+            stray = false;
+            Raft.Plan plan = raft().plan;
+            wipe();
+            start(plan);
+        }
         while (!stalled && !(unsaved.isEmpty() && reads.isEmpty())) {
             if (unsaved.isEmpty()) {
                 reads.remove().run();
@@ -109,6 +118,7 @@ final class Actor implements Host {
             }
             case Write.Restart _ -> entries.clear();
             case Write.Release release -> entries.headMap(release.firstIndex()).clear();
+            case Write.Committed known -> committed = known.position();
             case Write.Complete _ -> {}
         }
     }
@@ -118,15 +128,15 @@ final class Actor implements Host {
         return stage.nowNanos();
     }
 
-    /** Too early to raise a term, so that scripts can count them. */
     @Override
-    public Instant date() {
-        return Instant.EPOCH;
+    public void setAside(String reason) {
+        stage.tell(id + " is set aside: " + reason);
+        stray = true;
     }
 
     @Override
-    public void diverged(String server) {
-        throw new AssertionError(id + " has committed other entries than " + server);
+    public void restart(String reason) {
+        throw new IllegalStateException(id + " restarts: " + reason);
     }
 
     @Override

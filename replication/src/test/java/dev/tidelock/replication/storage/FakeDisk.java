@@ -63,6 +63,10 @@ public final class FakeDisk implements Disk {
     }
 
     private final Random random;
+
+    /** The time of day, which jumps at random. */
+    private final Random clock;
+
     private final int pageBytes;
     private final Folder root = new Folder();
 
@@ -76,6 +80,7 @@ public final class FakeDisk implements Disk {
     /** A page is written whole or not at all. Small ones tear small records. */
     public FakeDisk(long seed, int pageBytes) {
         this.random = new Random(seed);
+        this.clock = new Random(~seed);
         this.pageBytes = pageBytes;
     }
 
@@ -145,6 +150,13 @@ public final class FakeDisk implements Disk {
     }
 
     @Override
+    public synchronized Times times(Path file) throws IOException {
+        call(Operation.LOOK, file, () -> {});
+        long bornMicros = require(file, FakeFile.class).bornMicros;
+        return new Times(bornMicros, bornMicros);
+    }
+
+    @Override
     public synchronized List<Path> list(Path directory) throws IOException {
         call(Operation.LOOK, directory, () -> {});
         return require(directory, Folder.class).names.keySet().stream()
@@ -160,7 +172,10 @@ public final class FakeDisk implements Disk {
 
     @Override
     public synchronized File openToWrite(Path file) throws IOException {
-        change(Operation.OPEN, file, find(file) == null ? List.of(link(file, new FakeFile(pageBytes))) : List.of());
+        change(
+                Operation.OPEN,
+                file,
+                find(file) == null ? List.of(link(file, new FakeFile(pageBytes, clock.nextLong()))) : List.of());
         return new Handle(file, require(file, FakeFile.class));
     }
 

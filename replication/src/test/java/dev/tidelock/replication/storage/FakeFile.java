@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 
 /** A file of a {@link FakeDisk}: what reads show, and what the disk holds. */
 final class FakeFile {
+    final long bornMicros;
     private final int pageBytes;
     private final BitSet dirtyPages = new BitSet();
 
@@ -21,7 +22,8 @@ final class FakeFile {
     /** The smallest size since it was last saved. */
     private int cutTo;
 
-    FakeFile(int pageBytes) {
+    FakeFile(int pageBytes, long bornMicros) {
+        this.bornMicros = bornMicros;
         this.pageBytes = pageBytes;
     }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.replication.host.Replicas;
 import dev.tidelock.replication.host.Surroundings;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine, and the process that runs the real {@link Replicas} on it. */
 final class Server {
-    private static final Instant FIRST_DAY = Instant.parse("2027-01-01T00:00:00Z");
-
     final String id;
     final Drive drive;
 
@@ -59,7 +56,6 @@ final class Server {
                 drive.disk,
                 threads::worker,
                 world.random.split(),
-                () -> FIRST_DAY.plusNanos(world.clock.nanos()),
                 (_, _) -> List.copyOf(world.servers.keySet()));
         drive.heal();
         drive.withoutFaults(() -> replicas = new Replicas(surroundings, Drive.GROUPS, world.mix.options, drive.memory));

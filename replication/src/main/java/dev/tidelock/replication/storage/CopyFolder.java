@@ -1,0 +1,83 @@
+package dev.tidelock.replication.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** What is done to a copy's folder while its {@link Storage} is closed. Nothing that it sets aside is ever deleted. */
+public record CopyFolder(Disk disk, Path directory) {
+    /** Whether it holds a copy of another cluster. */
+    public boolean isForeignTo(String clusterId) throws IOException {
+        if (!hasData()) {
+            return false;
+        }
+        try (var history = new HistoryFile(disk, data())) {
+            return history.isForeignTo(clusterId);
+        }
+    }
+
+    /** Makes it a copy of this cluster that was never put back. */
+    public void adopt(String clusterId) throws IOException {
+        if (hasData()) {
+            try (var history = new HistoryFile(disk, data())) {
+                history.saveClusterId(clusterId);
+            }
+            disk.syncDirectory(data());
+        }
+        Seal.write(disk, directory);
+    }
+
+    /** Moves the records away, and says where. The vote stays, and the copy counts as put back until it has caught up. */
+    public Path setRecordsAside() throws IOException {
+        Seal.invalidate(disk, directory);
+        return moveAside(data());
+    }
+
+    /** Moves the whole folder away, and says where. */
+    public Path setAside() throws IOException {
+        return moveAside(directory);
+    }
+
+    /** Beside the folder, which is deleted when the group moves to other servers. */
+    private Path moveAside(Path from) throws IOException {
+        for (int number = 1; ; number++) {
+            Path to = directory.resolveSibling(directory.getFileName() + ".set-aside-" + number);
+            if (disk.kind(to) == Disk.Kind.NOTHING) {
+                disk.move(from, to);
+                return to;
+            }
+        }
+    }
+
+    /** Seals a folder that has no seal yet, and says whether its seal is broken. Call it before the vote is opened. */
+    boolean checkSeal() throws IOException {
+        if (!Seal.exists(disk, directory)) {
+            if (isUnsealedCopy()) {
+                Seal.invalidate(disk, directory);
+            } else {
+                Seal.write(disk, directory);
+            }
+        }
+        return Seal.isBroken(disk, directory);
+    }
+
+    /** Releases before 0.4.0 wrote no seal. Backup tools give a file the time of its content, which is before they made it. */
+    private boolean isUnsealedCopy() throws IOException {
+        if (disk.kind(vote()) != Disk.Kind.FILE) {
+            return false;
+        }
+        Disk.Times times = disk.times(vote());
+        return times.bornMicros() > times.modifiedMicros();
+    }
+
+    private boolean hasData() throws IOException {
+        return disk.kind(data()) == Disk.Kind.DIRECTORY;
+    }
+
+    Path data() {
+        return directory.resolve("data");
+    }
+
+    Path vote() {
+        return directory.resolve("vote");
+    }
+}
