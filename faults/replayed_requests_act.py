@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""No request acts after a later `resume` or `forget` of its client, however late it comes.
+"""No request acts after a later `resume`, `forget` or admin change, however late it comes.
 
 Writers and readers of a queue live many short lives. After each, all that it sent or might have sent is replayed
 at random times, through any server, while leaders are killed and paused and the connector moves. A replay may only get
 an outcome that the living client had asked for. That client is never disturbed, and each item arrives once.
+Likewise an operator deploys, moves and undeploys another connector, and always finds it as it was left.
 
 With `--control` requests are replayed while their life lasts, which the script must notice."""
 
@@ -14,6 +15,7 @@ from collections import Counter
 from contextlib import suppress
 from functools import partial
 from queue import SimpleQueue
+from typing import Any
 
 import grpc  # type: ignore[import]
 
@@ -37,6 +39,7 @@ class Scene:
         self.over = threading.Event()
         self.stale: list[tuple[str, Json]] = []
         self.stale_streams: list[bytes] = []
+        self.stale_changes: list[tuple[str, Json]] = []
         self.wrong: list[str] = []
         self.items: dict[str, list[str]] = {"put": [], "take": []}
         self.asked_at: dict[tuple[str, int, str], float] = {}
@@ -44,6 +47,8 @@ class Scene:
         self.replays: Counter[str] = Counter()
 
     def send(self, method: str, body: Json) -> Answer:
+        if "port" not in body:
+            return self.cluster.call(method, body, random.randrange(3))
         rest = {key: value for key, value in body.items() if key not in ("port", "client")}
         try:
             return Sent(self.cluster, random.randrange(3), method, body["port"], body["client"], **rest).answer()
@@ -123,6 +128,34 @@ class Scene:
                 else:
                     self.expect(answer.status in (0, 409, 410, 412, 503), f"a late {method} {body} got {answer}")
 
+    def operate(self, shapes: list[Json]) -> None:
+        """Each call has an id, so the answer 200 to a replay shows that it has acted, unless the operator sent it."""
+        moves = [("move", {"connector": "side", "to": server.id}) for server in self.cluster.servers]
+        deploys = [("deploy", {"name": "side", "connector": shape, "confirm": True}) for shape in shapes]
+        changes: list[tuple[str, Any]] = [*deploys, *moves, ("undeploy", {"name": "side", "force": True})]
+        shape = shapes[-1]
+        while not self.over.is_set():
+            version = self.insist("undeploy", {"name": "side", "ifVersion": "0"}).body["ifVersion"]
+            method, body = random.choice(changes if shape else changes[: len(deploys)])
+            answer = self.insist(method, sent := body | {"ifVersion": version, "id": f"sent {version}"})
+            self.expect(answer.status in (200, 409), f"the operator's {method} got {answer}")
+            if answer.ok and method != "move":
+                shape = body.get("connector", {})
+            unsent = [(kind, other | {"ifVersion": version, "id": f"{random.random()}"}) for kind, other in changes]
+            self.stale_changes += [(method, sent), *unsent]
+            time.sleep(0.5)
+            found = self.insist("describe", {"connector": "side"}).body.get("connector", {})
+            self.expect(found == shape, f"after its {method}, the operator found another connector")
+
+    def replay_changes(self) -> None:
+        while not self.over.wait(random.random() / 20):
+            if self.stale_changes:
+                method, body = random.choice(self.stale_changes)
+                answer = self.send(method, body)
+                self.replays[f"{method} {answer.status}"] += 1
+                acted = answer.ok and not body["id"].startswith("sent") and answer.body.get("changed", True)
+                self.expect(not acted, f"a late {method} got {answer}")
+
     def replay_streams(self, server: int) -> None:
         session = port_stream.connect(self.cluster.servers[server].address).stream_stream("/tidelock.v1.Ports/Session")
         while not self.over.wait(random.random() / 20):
@@ -167,6 +200,11 @@ def case() -> Verdict:
         scene = Scene(c)
         work = [partial(scene.live, method, f"{method}{n}") for method in scene.items for n in range(ARGS.clients)]
         work += [partial(scene.replay_streams, server) for server in range(3)] + [partial(scene.replay)] * 6
+        shapes = []
+        for places in 1, 2:
+            c.try_deploy("side", f"(in, out) {{ fifo<{places}0>(in, out) }}", "--yes").check()
+            shapes.append(c.call("describe", {"connector": "side"}).check().body["connector"])
+        work += [partial(scene.operate, shapes), partial(scene.replay_changes)]
         threads = [background(each) for each in work]
         for number in range(ARGS.faults):
             if not scene.over.is_set():
@@ -180,7 +218,8 @@ def case() -> Verdict:
         asked_at = scene.asked_at.get((body["client"], body["seq"], answer.body["step"]))
         scene.expect(asked_at and asked_at < answer.at, f"the late {body} fired")
     say(dict(sorted(scene.replays.items())), *scene.wrong[:5])
-    kinds = [f"{method} 412" for method in ("put", "take", "done", "forget", "resume")] + ["put 200", "stream error"]
+    kinds = [f"{method} 412" for method in ("put", "take", "done", "forget", "resume", "deploy", "move", "undeploy")]
+    kinds += ["put 200", "stream error"]
     require(scene.wrong or all(scene.replays[kind] for kind in kinds), "some kind of request was never replayed")
     return not scene.wrong, f"{len(scene.wrong)} wrong answers in {scene.replays.total()} replays"
 

@@ -1,6 +1,6 @@
 # A request that the network held acts after `resume` or `forget`
 
-**Found by** the developers, as what [the generations](put-fires-after-resume.md) leave (`faults/network_holds_request.py`). It is open, and no server can fix it.
+**Found by** the developers, as what [the generations](put-fires-after-resume.md) leave (`faults/network_holds_request.py`). No server alone could fix it.
 
 **How it shows.** A relay holds an HTTP put. Its client repeats it elsewhere, and erases its name. The relay lets go, and the item arrives a second time.
 
@@ -22,3 +22,5 @@ so they do the same. The first run needs the put not to fire, and the second nee
 A name that is neither resumed nor erased is safe: a late copy gets the first outcome, or 410. So are the libraries, which show a generation, and the commands, which show an id.
 
 **What a client can do.** Never use an erased name again, and close the connection of a request that it gives up.
+
+**Fixed in 0.4.0**, by the last of those ways. [Requests now carry their generation](requests-carry-generations.md).

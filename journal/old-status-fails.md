@@ -1,4 +1,4 @@
-# `status` of 0.1.0 fails against later servers (open)
+# `status` of 0.1.0 fails against later servers
 
 **Found by** an independent model tester of the operator's tools (`faults/old_status_fails.py`).
 
@@ -11,3 +11,5 @@ but the token, and their connections begin with the same bytes. So both get one 
 and a program that reads these documented fields through its libraries breaks. Use the command of the servers' release.
 
 **What was done.** This release's commands ignore unknown fields, so it cannot recur (`ClusterOptionTest`).
+
+**Since 0.4.0**, neither is served. Later commands give each call an id, so a call from gRPC's Java library without one is told to use the servers' release.

@@ -17,7 +17,7 @@ public final class WakingClock {
     /** Others give up on a server that stands still for so long. Reading what has piled up is given as long again. */
     private static final long ABSENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Period(long beganNanos, long dueNanos, long wakingAtBeginning, long caughtUpNanos, long leftNanos) {}
+    private record Period(long beganNanos, long dueNanos, long wakingAtBeginning, long caughtUpNanos) {}
 
     private final LongSupplier clockNanos;
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
@@ -25,7 +25,7 @@ public final class WakingClock {
 
     WakingClock(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
-        period = begin(clockNanos.getAsLong(), 0, 0, 0);
+        period = begin(clockNanos.getAsLong(), 0, 0);
     }
 
     public long now() {
@@ -50,23 +50,6 @@ public final class WakingClock {
         return now - present.beganNanos() <= ABSENCE_NANOS && now >= present.caughtUpNanos();
     }
 
-    /** How long what is read from a socket now may have lain there because this server stood still. */
-    public long unreadNanos() {
-        Period present = period;
-        long now = clockNanos.getAsLong();
-        if (now - present.beganNanos() > ABSENCE_NANOS) {
-            return now - left(present);
-        }
-        return now >= present.caughtUpNanos() ? 0 : now - present.leftNanos();
-    }
-
-    /** While it {@linkplain #isCaughtUp is not caught up}, how long ago it woke. */
-    public long awakeNanos() {
-        Period present = period;
-        long now = clockNanos.getAsLong();
-        return now - present.beganNanos() > ABSENCE_NANOS ? 0 : now - (present.caughtUpNanos() - ABSENCE_NANOS);
-    }
-
     /** The listener runs on the loop, and is told how late each tick is. The result removes it. */
     public Runnable onTick(LongConsumer listener) {
         listeners.add(listener);
@@ -77,8 +60,8 @@ public final class WakingClock {
         long now = clockNanos.getAsLong();
         Period ended = period;
         period = now - ended.beganNanos() > ABSENCE_NANOS
-                ? begin(now, at(ended, now), now + ABSENCE_NANOS, left(ended))
-                : begin(now, at(ended, now), ended.caughtUpNanos(), ended.leftNanos());
+                ? begin(now, at(ended, now), now + ABSENCE_NANOS)
+                : begin(now, at(ended, now), ended.caughtUpNanos());
         listeners.forEach(listener -> listener.accept(now - ended.dueNanos()));
     }
 
@@ -89,12 +72,7 @@ public final class WakingClock {
         return present.wakingAtBeginning() + untilNanos - present.beganNanos();
     }
 
-    /** By when the server surely stood still, in a period that has lasted too long. */
-    private static long left(Period present) {
-        return present.dueNanos() + TICK_NANOS;
-    }
-
-    private static Period begin(long nanos, long wakingNanos, long caughtUpNanos, long leftNanos) {
-        return new Period(nanos, (nanos / TICK_NANOS + 1) * TICK_NANOS, wakingNanos, caughtUpNanos, leftNanos);
+    private static Period begin(long nanos, long wakingNanos, long caughtUpNanos) {
+        return new Period(nanos, (nanos / TICK_NANOS + 1) * TICK_NANOS, wakingNanos, caughtUpNanos);
     }
 }

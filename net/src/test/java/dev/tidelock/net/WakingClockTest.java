@@ -23,19 +23,6 @@ class WakingClockTest {
     }
 
     @Test
-    void whatIsReadOnWakingIsAsOldAsTheStall() {
-        assertThat(clock.unreadNanos()).isZero();
-        millis += 5_000;
-        assertThat(clock.unreadNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(4_800));
-        clock.tick();
-        run(400);
-        assertThat(clock.unreadNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(5_200));
-        assertThat(clock.awakeNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(400));
-        run(100);
-        assertThat(clock.unreadNanos()).isZero();
-    }
-
-    @Test
     void aShortStallIsNoFailure() {
         millis += 400;
         assertThat(clock.isCaughtUp()).isTrue();

@@ -19,11 +19,6 @@ public interface StateMachine {
      */
     void apply(ByteBuffer record);
 
-    /** The same, with a time on the loop's clock at which this copy's log already held the record. */
-    default void apply(ByteBuffer record, long heldSinceNanos) {
-        apply(record);
-    }
-
     /** Captures the state as of the last record applied. Keep it quick: the result is written by another thread. */
     Snapshot snapshot();
 

@@ -42,7 +42,6 @@ final class Applier {
     private final Raft raft;
     private final StateMachine machine;
     private final Snapshots snapshots;
-    private final Appends appends;
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private long deliveredIndex;
     private long servingTerm;
@@ -59,7 +58,6 @@ final class Applier {
         this.snapshots = snapshots;
         raft = run.raft;
         machine = run.setting.machine;
-        appends = new Appends(raft::holds);
     }
 
     /** The term in which the state machine has been told that it leads, or 0. */
@@ -89,7 +87,6 @@ final class Applier {
     }
 
     void advance() {
-        appends.note(raft.lastPosition(), run.nowNanos());
         if (servingTerm > 0) {
             deliverOwn();
         }
@@ -149,10 +146,9 @@ final class Applier {
     private void deliver(Entry entry, @Nullable Proposal proposal) {
         deliveredIndex = entry.index();
         snapshots.count(entry);
-        long heldSinceNanos = appends.heldSinceNanos(entry.index(), run.nowNanos());
         run.onMachineStrand(() -> {
             if (!entry.membership() && entry.payload().hasRemaining()) {
-                machine.apply(entry.payload().duplicate(), heldSinceNanos);
+                machine.apply(entry.payload().duplicate());
             }
             appliedIndex = entry.index();
             if (proposal != null) {

@@ -133,13 +133,6 @@ public final class Raft {
         return log.last();
     }
 
-    /** Whether the log has this very entry, and so all that it had before it. */
-    public boolean holds(Position position) {
-        return position.index() > log.baseIndex()
-                && position.index() <= log.last().index()
-                && log.positionAt(position.index()).equals(position);
-    }
-
     /** Entries through this one can be had only as part of the snapshot. */
     public long baseIndex() {
         return log.baseIndex();

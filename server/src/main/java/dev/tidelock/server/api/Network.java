@@ -15,7 +15,6 @@ public final class Network implements AutoCloseable {
     private final EventLoopGroup threads;
     private final ImmutableList<EventExecutor> each;
     private final Liveness liveness;
-    private final Runnable stopTicks;
     private final Connections connections = new Connections(Connections::limitOfProcess);
 
     public Network(ServerLoop loop) {
@@ -23,7 +22,6 @@ public final class Network implements AutoCloseable {
         threads = loop.hasSpareCores() ? Sockets.newThreads(new DefaultThreadFactory("tidelock-api")) : loop;
         each = ImmutableList.copyOf(threads);
         liveness = new Liveness(loop.wakingClock());
-        stopTicks = loop.wakingClock().onTick(_ -> liveness.tick());
     }
 
     public Loop loop() {
@@ -59,7 +57,6 @@ public final class Network implements AutoCloseable {
 
     @Override
     public void close() {
-        stopTicks.run();
         if (!threads.equals(loop)) {
             threads.shutdownGracefully(20, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         }

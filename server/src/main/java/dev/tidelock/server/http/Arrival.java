@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.api.Receipt;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -12,21 +11,17 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** One request as it arrives. Once it is turned down it can be answered at once, and the rest of its body is dropped. */
 final class Arrival {
     private final BodyBudget.Body room;
-    private final Supplier<Receipt> dating;
-    private Receipt receipt = Receipt.now();
     private Endpoint endpoint;
     private ByteString body = ByteString.EMPTY;
     private boolean complete;
     private boolean malformed;
 
     /** {@code onShed} is run on {@code thread} if the request is turned down to make room for another. */
-    Arrival(HttpRequest head, Supplier<Receipt> dating, Routes routes, EventExecutor thread, Runnable onShed) {
-        this.dating = dating;
+    Arrival(HttpRequest head, Routes routes, EventExecutor thread, Runnable onShed) {
         room = routes.budget.body(() -> thread.execute(() -> {
             endpoint = turnDown(shortage());
             onShed.run();
@@ -54,7 +49,6 @@ final class Arrival {
             body = body.concat(ByteString.copyFrom(piece.content().nioBuffer()));
             if (piece instanceof LastHttpContent) {
                 complete = true;
-                receipt = dating.get();
             }
         } catch (ApiException e) {
             endpoint = turnDown(e);
@@ -75,7 +69,7 @@ final class Arrival {
             if (!room.tryKeep()) {
                 throw shortage();
             }
-            return endpoint.handler().answer(body, receipt, asker);
+            return endpoint.handler().answer(body, asker);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -2,7 +2,6 @@ package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.server.api.Asker;
-import dev.tidelock.server.api.Receipt;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,10 +13,10 @@ record Endpoint(int bodyBytes, Handler handler) {
     /** It is called on the connection's thread, and its result is cancelled there if the connection closes. */
     @FunctionalInterface
     interface Handler {
-        CompletableFuture<? extends Reply> answer(ByteString body, Receipt receipt, Asker asker);
+        CompletableFuture<? extends Reply> answer(ByteString body, Asker asker);
     }
 
     static Endpoint answering(Reply reply) {
-        return new Endpoint(0, (_, _, _) -> CompletableFuture.completedFuture(reply));
+        return new Endpoint(0, (_, _) -> CompletableFuture.completedFuture(reply));
     }
 }

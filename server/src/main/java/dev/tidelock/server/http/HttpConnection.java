@@ -6,7 +6,6 @@ import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Connections;
-import dev.tidelock.server.api.Intake;
 import dev.tidelock.server.metrics.Metrics;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -47,7 +46,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     final Bulk bulk;
 
     private final Connections connections;
-    private final Intake intake;
     private final Routes routes;
     private final Asker asker;
     private final AdminApi admin;
@@ -60,10 +58,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean probing;
     private boolean midRequest;
 
-    HttpConnection(
-            Connections connections, Intake intake, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
+    HttpConnection(Connections connections, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
         this.connections = connections;
-        this.intake = intake;
         bulk = new Bulk(connections, arrivals::size);
         this.routes = routes;
         this.asker = asker;
@@ -80,7 +76,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         bulk.decoded(part);
         if (part instanceof HttpRequest head) {
-            arriving = new Arrival(head, intake.begin(), routes, asker.thread(), () -> answerNext(context));
+            arriving = new Arrival(head, routes, asker.thread(), () -> answerNext(context));
             arrivals.add(arriving);
             connections.setIdle(context.channel(), false);
         }

@@ -3,8 +3,6 @@ package dev.tidelock.server.http;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Asker;
-import dev.tidelock.server.api.Intake;
-import dev.tidelock.server.api.Intakes;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.metrics.Metrics;
@@ -53,7 +51,6 @@ public final class HttpServer implements Closeable {
             throws IOException {
         SslContext tls = credentials == null ? null : credentials.tls().build();
         ChannelGroup channels = new DefaultChannelGroup(network.threads().next(), true);
-        Intakes intakes = Intakes.exact(network.liveness());
         ChannelFuture bound = new ServerBootstrap()
                 .group(network.threads())
                 .channelFactory(Sockets.LISTENERS)
@@ -66,13 +63,11 @@ public final class HttpServer implements Closeable {
                         var asker = new Asker(channel.eventLoop(), routes.answers.claim(outlet, () -> {
                             var _ = channel.close();
                         }));
-                        Intake intake = intakes.of(channel);
-                        channel.pipeline().addLast(intake, outlet);
+                        channel.pipeline().addLast(outlet);
                         if (tls != null) {
                             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                         }
-                        var connection =
-                                new HttpConnection(network.connections(), intake, routes, asker, admin, metrics);
+                        var connection = new HttpConnection(network.connections(), routes, asker, admin, metrics);
                         channel.pipeline()
                                 .addLast(
                                         connection.bulk,

@@ -1,6 +1,5 @@
 package dev.tidelock.server.http;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.api.Trace;
@@ -8,7 +7,6 @@ import dev.tidelock.model.NearNames;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.AdminJson;
 import dev.tidelock.server.api.AnswerBudget;
-import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
@@ -22,14 +20,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Picks what answers a request from its headers, so that one that will be turned down is never held in memory. */
 public final class Routes {
-    private static final long CLOSE_READ_MILLIS = 50;
     private static final Set<HttpMethod> READ = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
 
@@ -69,7 +65,7 @@ public final class Routes {
                 READ,
                 _ -> new Endpoint(
                         0,
-                        (_, _, _) -> CompletableFuture.supplyAsync(
+                        (_, _) -> CompletableFuture.supplyAsync(
                                 () -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape()),
                                 Thread::startVirtualThread)));
 
@@ -78,16 +74,16 @@ public final class Routes {
             guarded(
                     "/v1/" + name,
                     POST,
-                    pass -> acting(PortRoutes.BODY_BYTES, (body, _, asker) -> ports.call(name, body, pass, asker)));
+                    pass -> new Endpoint(PortRoutes.BODY_BYTES, (body, asker) -> ports.call(name, body, pass, asker)));
         }
         for (String name : admin.methods()) {
             Set<HttpMethod> methods = name.equals("status") ? Set.of(HttpMethod.GET, HttpMethod.POST) : POST;
             guarded(
                     "/v1/" + name,
                     methods,
-                    pass -> acting(
+                    pass -> new Endpoint(
                             name.equals("deploy") ? AdminApi.REQUEST_BYTES : AdminApi.SMALL_REQUEST_BYTES,
-                            (body, _, _) -> admin.call(name, body, pass, new AdminCall("", ""))
+                            (body, _) -> admin.call(name, body, pass, new AdminCall("", ""))
                                     .thenApply(json -> Reply.json(200, json))));
         }
         guarded(
@@ -95,7 +91,7 @@ public final class Routes {
                 POST,
                 pass -> new Endpoint(
                         AdminApi.SMALL_REQUEST_BYTES,
-                        (body, _, _) -> CompletableFuture.completedFuture(
+                        (body, _) -> CompletableFuture.completedFuture(
                                 new Reply.Steps(AdminJson.read(body, Trace.class), pass))));
     }
 
@@ -115,19 +111,6 @@ public final class Routes {
                     path + " takes " + (route.methods().contains(HttpMethod.POST) ? "POST" : "GET"));
         }
         return route.endpoint().apply(request);
-    }
-
-    /** A request that lay unread may have been given up, so the close that would follow it is read first. */
-    private static Endpoint acting(int bodyBytes, Endpoint.Handler handler) {
-        return new Endpoint(bodyBytes, (body, receipt, asker) -> {
-            if (!receipt.mayBeLate()) {
-                return handler.answer(body, receipt, asker);
-            }
-            var read = new CompletableFuture<ByteString>();
-            var _ = asker.thread().schedule(() -> read.complete(body), CLOSE_READ_MILLIS, TimeUnit.MILLISECONDS);
-            return Cancellable.compose(
-                    read, late -> Cancellable.map(handler.answer(late, receipt, asker), Reply.class::cast));
-        });
     }
 
     private void open(String path, Supplier<Reply> reply) {

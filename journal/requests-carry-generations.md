@@ -1,0 +1,58 @@
+# Requests carry their generation
+
+**Problem.** Nothing that a client sent before a `resume` or `forget` may act after it. In 0.3.0 an HTTP request named no generation, so servers worked out its age,
+from `TCP_INFO`, `/proc/self/schedstat`, a 4 ms timer, each copy's record of when it first held a generation, and pauses of 20, 30 and 50 ms. That failed both ways:
+
+| Script | 0.3.0 |
+|---|---|
+| `network_holds_request` | A put that a relay had held arrived twice. |
+| `put_fires_after_quick_resume`, with `-Dio.netty.transport.noNative=true` | 8 of 8 late puts fired. |
+| `fresh_request_is_superseded --fault all --servers 5`, `waiting_new_name_is_superseded`, `far_request_after_library_resume` | Fresh requests got 503. |
+| `lossy_passes_take_in_backlog` | A name's first take passed a flooded inbox twice, to learn its generation, and a `lossy` lost items meanwhile. |
+
+A held request and a new one have [the same bytes](network-holds-request.md), so no better clock would do.
+
+**Decision.** `resume` gives the generation, requests carry it, and the leader compares. One that differs may only read a kept outcome. It first waits for any round that holds
+its `seq`, since an earlier leader may have answered that operation. A forwarder whose earlier try may have acted answers 503, not 412. All these scripts pass.
+
+## Its form
+
+| Option | Verdict |
+|---|---|
+| A counter for each name | It would begin again after an erasure, once the tombstone has gone. |
+| The stored 64 bits as a JSON number | JavaScript rounds it. |
+| A string: the cluster's id, and those bits | Chosen. A restore need not touch generations, and the error can say what happened. |
+
+A 0.3.0 library sends back no cluster id. It gets its generation XORed with a hash of the id, so a restored cluster ends its session too. The plain
+number is also accepted, so that a session outlasts the upgrade.
+
+## A late `resume`
+
+A restarted client knows no generation, so its `resume` cannot be made to carry one. A late copy doubles nothing, but it ends the living session and its saved requests.
+
+| Option | Verdict |
+|---|---|
+| An id in each `resume` | It stops the copy of one that acted, but not one that never arrived. |
+| End the old generation only when the new one is first used | `nextSeq` would not be final. |
+| Name the generation that is replaced | Chosen. A stream learns it from one failed opening, and an HTTP client by `peek`. |
+
+For a plain HTTP `resume`, the server takes both steps. It takes the second only while the client is connected, and not just after it stood still. That is a courtesy
+(`late_resume_ends_session`, `forwarded_resume_ends_session`). Opening a name again costs a round trip more, in place of the pauses.
+
+## Tombstones
+
+Watermarks gave unknown names a generation that could be dated, and went with the dates. Two things had leaned on them:
+
+- An HTTP `resume` of an unused name lived only in a tombstone. Its client would now get 412 once that was pushed out, so every resume pins its ledger.
+- A writer that never resumed could not rejoin a name that had begun anew. Its first stream now draws a generation of its own, which plain requests match too.
+
+A plain request can still outlive its name's tombstone, also at a paused server, where 0.3.0 caught it by its age. So a port keeps 65,536 tombstones in place of 1,024.
+
+## Old libraries
+
+The first plan refused every `resume` without a generation. But a hand-written client may send that, as `put_fires_after_stream_resume` does, and 0.1.0's libraries look the same.
+So those are refused when they reconnect to a resumed name without a generation. Those of 0.2.0 set `reconnects`, and are refused as they resume.
+Their other openings are byte for byte those of 0.3.0, and stay in [the limits](../docs/limits.md#late-requests). `protocol` tells later releases apart.
+
+**Checks.** `faults/replayed_requests_act.py` replays about 10,000 stale requests, streams and admin changes through kills, pauses and moves. Its `--control` replays
+current ones, and fails. `spec/sessions.pml` fails without each rule. `GenerationsTest` covers lost tombstones.
