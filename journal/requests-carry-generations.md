@@ -15,6 +15,8 @@ A held request and a new one have [the same bytes](network-holds-request.md), so
 **Decision.** `resume` gives the generation, requests carry it, and the leader compares. One that differs may only read a kept outcome. It first waits for any round that holds
 its `seq`, since an earlier leader may have answered that operation. A forwarder whose earlier try may have acted answers 503, not 412. All these scripts pass.
 
+At first a `forget` that was tried again and found its name erased got 200. The replay test showed that the erasure may be a later life's, so it gets that 503 too.
+
 ## Its form
 
 | Option | Verdict |

@@ -220,10 +220,7 @@ final class Errand {
 
     /** The request is not of its name's generation, and this try did nothing. */
     private void stale(ApiException cause) {
-        boolean mayHaveErased = mayHaveHappened && commission.batch().request().getForget();
-        if (mayHaveErased && cause.failure() == Failure.FORGOTTEN) {
-            result.completeExceptionally(cause);
-        } else if (resumesAny) {
+        if (resumesAny) {
             result.completeExceptionally(Failure.UNAVAILABLE.because(cause.getMessage()));
         } else {
             boolean foreign = Handshake.isOfOtherCluster(commission.client().open(), ports.clusterId());
