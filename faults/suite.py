@@ -80,9 +80,8 @@ def main() -> int:
     parser.add_argument("which", nargs="+", help="guards, open, fixed, or the names of scripts or cases")
     which = set(parser.parse_args().which)
     runnable = [case for case in read_cases() if case.state in SECONDS]
-    if "guards" in which:
-        which.update(map(str, read_guards(runnable)))
-    cases = [case for case in runnable if which & {case.state, case.script, str(case)}]
+    guards = read_guards(runnable) if "guards" in which else []
+    cases = [case for case in runnable if case in guards or which & {case.state, case.script, str(case)}]
     if not cases:
         parser.error("no case has such a name or state")
     LOGS.mkdir(parents=True, exist_ok=True)

@@ -11,7 +11,6 @@ Relabelling the shard instead would have moved connectors away from the site tha
 
 **Cost.** One more shard.
 
-**What is left.** If the old site has too few servers left, its shards run elsewhere, and `status` does not point that out. A rule may even name a site that has no server any more.
-That is a known issue, which `RepairTest.aSiteThatItsLastServerHasLeftTakesNoConnector` shows. No fix was tried.
+**Later.** If the old site has too few servers left, its shards run elsewhere. `status` and `why` now say so, and a deploy cannot name a site without servers (`RepairTest`).
 
 **Test.** `RepairPlanTest`.

@@ -32,7 +32,8 @@ interface ConnectorStatus {
   state: string;
   ports: { name: string; operation: string }[];
   fragments: { server: string | null; copies: string[] }[];
-  buffers: { name: string; fill: number | null; capacity: number }[];
+  buffers: { name: string; fill: number | null; capacity: number; fullness: number | null }[];
+  problems: string[];
 }
 
 interface Top {
@@ -44,21 +45,21 @@ interface Top {
 
 interface ConnectorLoad {
   name: string;
-  putsPerSecond: number;
-  takesPerSecond: number;
-  bufferedItems: number;
-  bufferedBytes: number;
-  fill: number;
+  putsPerSecond: number | null;
+  takesPerSecond: number | null;
+  bufferedItems: number | null;
+  bufferedBytes: number | null;
+  fill: number | null;
   complete: boolean;
 }
 
 interface ServerLoad {
   id: string;
-  stepsPerSecond: number;
+  stepsPerSecond: number | null;
   cpu: number | null;
   speed: number | null;
-  bufferedItems: number;
-  bufferedBytes: number;
+  bufferedItems: number | null;
+  bufferedBytes: number | null;
 }
 
 interface Move {
@@ -90,8 +91,11 @@ interface End {
   kind: string;
   name: string;
   flowed: number;
+  refused: number;
+  lastRefusal: string | null;
   waiting: number;
   capacity: number;
+  fullness: number | null;
 }
 
 /** A row of the panel. `waiting` is null if the end's shard did not answer. */
@@ -101,6 +105,9 @@ interface Listed {
   waiting: number | null;
   capacity: number;
   perSecond: number;
+  fullness?: number | null;
+  refused?: number;
+  lastRefusal?: string | null;
 }
 
 interface Explanation {

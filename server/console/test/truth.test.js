@@ -95,9 +95,22 @@ describe("what the console says", { timeout: 600_000 }, () => {
     }
     await visit(browser, `${cluster.url}/#connector=failing`, async (page) => {
       const rows = page.locator(".buffers button", { hasText: "dead" });
-      await rows.filter({ hasText: "3 of" }).click();
+      await rows.filter({ hasText: "3 letters" }).click();
       await page.getByText("3 items").waitFor();
       assert.equal(await rows.count(), 1);
+    });
+  });
+
+  it("shows refused puts with their cause, and not as steps", async () => {
+    await cluster.deploy(
+      "picky",
+      'import reo.fifo; import reo.filter; picky(in, out) { filter<"value.n > 0">(in, a) fifo<9>(a, out) }',
+    );
+    await visit(browser, `${cluster.url}/#connector=picky`, async (page) => {
+      await page.locator(".facts", { hasText: "at rest" }).waitFor();
+      for (let round = 0; round < 3; round++) await assert.rejects(cluster.run("put", "picky/in", "{}"));
+      await page.locator(".refusal", { hasText: "in refused 3 puts: the expression `value.n > 0` failed" }).waitFor();
+      assert.equal(await page.locator(".step").count(), 0);
     });
   });
 

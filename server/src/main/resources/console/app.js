@@ -47,7 +47,7 @@ function connectorLink(connector) {
   // A one-place buffer that is full is usually a token, not a backlog.
   const fullest = connector.buffers
     .filter((buffer) => buffer.capacity > 1)
-    .reduce((most, buffer) => Math.max(most, (buffer.fill ?? 0) / buffer.capacity), 0);
+    .reduce((most, buffer) => Math.max(most, buffer.fullness ?? 0), 0);
   const silent = connector.buffers.some((buffer) => buffer.fill === null) && connector.state === "running";
   const leaderless = connector.fragments.some((fragment) => !fragment.server);
   const lack = status && isCutOff(status) ? "out of reach" : "no leader";

@@ -23,6 +23,10 @@ export function health(status) {
   if (status.underReplicated > 0) {
     return { level: "warn", text: `${counted(status.underReplicated, "shard")} catching up` };
   }
+  const troubled = status.connectors.filter((connector) => connector.problems.length > 0).length;
+  if (troubled > 0) {
+    return { level: "warn", text: `${counted(troubled, "connector")} with a problem` };
+  }
   return { level: "good", text: `Healthy · ${counted(status.servers.length, "server")}` };
 }
 
@@ -34,7 +38,12 @@ export function clusterView() {
   return {
     element: make("div", "cluster", head, load.element, rest),
     update(status, old) {
-      show(head, [make("h1", "", "Cluster"), totals(status, old), ...(isCutOff(status) ? [] : failures(status))]);
+      show(head, [
+        make("h1", "", "Cluster"),
+        totals(status, old),
+        ...problems(status),
+        ...(isCutOff(status) ? [] : failures(status)),
+      ]);
       load.element.hidden = old;
       show(rest, [make("h2", "", "Servers"), sites(status, old), make("h2", "", "Shards"), shards(status, old)]);
     },
@@ -71,6 +80,12 @@ function totals(status, old) {
           "warn",
         ),
   );
+}
+
+/** @param {Status} status */
+function problems(status) {
+  const texts = status.connectors.flatMap((connector) => connector.problems);
+  return firstRows(texts, LISTED_CONNECTORS, (text) => make("p", "problem warn", text));
 }
 
 /**

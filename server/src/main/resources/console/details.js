@@ -48,6 +48,11 @@ export async function bufferDetail(connector, buffer) {
   return content ? items(inspection, content) : [make("p", "bad", "The connector has no such buffer.")];
 }
 
+/** @param {{name: string}} buffer */
+export function holdsDeadLetters(buffer) {
+  return buffer.name.includes("->dead-letter");
+}
+
 /**
  * @param {number | null} fill
  * @param {number} capacity

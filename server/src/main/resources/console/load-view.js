@@ -4,6 +4,7 @@ import { bar, button, counted, figure, firstRows, keyed, make, show } from "./do
 
 const INTERVAL_MS = 2000;
 const LISTED = 10;
+const NOT_KNOWN = "Not known";
 
 /** Ranks connectors and servers by load or by fill, and lists the balancer's moves. */
 export class LoadView {
@@ -59,14 +60,17 @@ export class LoadView {
  */
 function connectors(top, byFill) {
   const ranked = byFill
-    ? top.connectors.toSorted((left, right) => right.fill - left.fill || right.bufferedBytes - left.bufferedBytes)
+    ? top.connectors.toSorted(
+        (left, right) =>
+          (right.fill ?? -1) - (left.fill ?? -1) || (right.bufferedBytes ?? 0) - (left.bufferedBytes ?? 0),
+      )
     : top.connectors;
   const most = Math.max(1, busyness(top.connectors[0]));
   const rows = firstRows(ranked, LISTED, (connector) =>
     row(
       link(connector.name),
-      (byFill ? held(connector) : rates(connector)) + (connector.complete ? "" : " or more"),
-      byFill ? connector.fill : busyness(connector) / most,
+      (byFill ? held(connector) : rates(connector)) + (connector.complete || connector.fill === null ? "" : " or more"),
+      byFill ? (connector.fill ?? 0) : busyness(connector) / most,
     ),
   );
   return make("div", "card connectors", make("h3", "", "Connectors"), ...rows);
@@ -78,13 +82,14 @@ function connectors(top, byFill) {
  */
 function servers(top, byFill) {
   /** @param {ServerLoad} server */
-  const size = (server) => (byFill ? server.bufferedBytes : server.stepsPerSecond);
+  const size = (server) => (byFill ? server.bufferedBytes : server.stepsPerSecond) ?? -1;
   const ranked = top.servers.toSorted((left, right) => size(right) - size(left));
   const most = Math.max(1, size(ranked[0]));
   const rows = firstRows(ranked, LISTED, (server) => {
     const slow = server.speed !== null && server.speed < 1 ? `, at ${figure(100 * server.speed)}% speed` : "";
     const cpu = server.cpu === null ? "" : ` · ${server.cpu.toFixed(2)} cores${slow}`;
-    const text = byFill ? held(server) : `${figure(server.stepsPerSecond)} steps/s${cpu}`;
+    const steps = server.stepsPerSecond === null ? NOT_KNOWN : `${figure(server.stepsPerSecond)} steps/s${cpu}`;
+    const text = byFill ? held(server) : steps;
     return row(make("strong", "name", server.id), text, size(server) / most);
   });
   return make("div", "card servers", make("h3", "", "Servers"), ...rows);
@@ -126,15 +131,17 @@ function link(connector) {
 
 /** @param {ConnectorLoad} connector */
 function busyness({ putsPerSecond, takesPerSecond }) {
-  return Math.max(putsPerSecond, takesPerSecond);
+  return Math.max(putsPerSecond ?? 0, takesPerSecond ?? 0);
 }
 
 /** @param {ConnectorLoad} connector */
 function rates({ putsPerSecond, takesPerSecond }) {
+  if (putsPerSecond === null || takesPerSecond === null) return NOT_KNOWN;
   return `${figure(putsPerSecond)} puts/s · ${figure(takesPerSecond)} takes/s`;
 }
 
-/** @param {{bufferedItems: number, bufferedBytes: number}} holder */
+/** @param {ConnectorLoad | ServerLoad} holder */
 function held({ bufferedItems, bufferedBytes }) {
+  if (bufferedItems === null || bufferedBytes === null) return NOT_KNOWN;
   return `${counted(bufferedItems, "item")} · ${counted(bufferedBytes, "byte")}`;
 }

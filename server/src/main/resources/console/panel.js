@@ -1,8 +1,8 @@
 import { endKey } from "./activity.js";
 import { addressOf } from "./address.js";
 import { poll } from "./api.js";
-import { bufferDetail, DEAD_LETTERS, fillOf, portDetail } from "./details.js";
-import { bar, button, byName, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
+import { bufferDetail, DEAD_LETTERS, fillOf, holdsDeadLetters, portDetail } from "./details.js";
+import { bar, button, byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 
 const REFRESH_MS = 1500;
 const LISTED_ROWS = 100;
@@ -85,11 +85,17 @@ export class Panel {
           "buffer",
           end.name,
           make("span", "name", end.name.replace("->", " → ")),
-          make("span", "quiet", fillOf(end.waiting, end.capacity)),
-          end.waiting === null ? make("span", "warn", "no answer") : bar(end.waiting / end.capacity),
+          make("span", "quiet", end.name === DEAD_LETTERS ? deadLetters(end) : fillOf(end.waiting, end.capacity)),
+          end.waiting === null ? make("span", "warn", "no answer") : bar(end.fullness ?? 0),
         ),
       );
-      show(this.ports, [make("h3", "", "Ports"), ...portRows]);
+      const refusals = firstRows(
+        ports.filter((end) => end.refused && wanted(end)),
+        LISTED_ROWS,
+        (end) =>
+          make("p", "refusal warn", `${end.name} refused ${counted(end.refused ?? 0, "put")}: ${end.lastRefusal}`),
+      );
+      show(this.ports, [make("h3", "", "Ports"), ...portRows, ...refusals]);
       show(this.buffers, [make("h3", "", "Buffers"), ...bufferRows]);
       this.buffers.hidden = buffers.length === 0;
     };
@@ -170,12 +176,20 @@ export class Panel {
  * @returns {Listed[]}
  */
 function withDeadLettersAsOne(buffers) {
-  const dead = buffers.filter((buffer) => buffer.name.includes("->dead-letter"));
-  /** @param {(buffer: Listed) => number} count */
-  const sum = (count) => dead.reduce((total, buffer) => total + count(buffer), 0);
-  const waiting = dead.some((buffer) => buffer.waiting === null) ? null : sum((buffer) => buffer.waiting ?? 0);
-  const all = { kind: "pop", name: DEAD_LETTERS, waiting, capacity: sum((buffer) => buffer.capacity), perSecond: 0 };
+  const dead = buffers.filter((buffer) => holdsDeadLetters(buffer));
+  const letters = dead.reduce((total, buffer) => total + (buffer.waiting ?? 0), 0);
+  const fullness = dead.reduce((most, buffer) => Math.max(most, buffer.fullness ?? 0), 0);
+  const waiting = dead.some((buffer) => buffer.waiting === null) ? null : letters;
+  const all = { kind: "pop", name: DEAD_LETTERS, waiting, capacity: Infinity, fullness, perSecond: 0 };
   return [...buffers.filter((buffer) => !dead.includes(buffer)), ...(waiting === 0 ? [] : [all])];
+}
+
+/**
+ * Their buffers share no places, so one can be full while the others are empty.
+ * @param {Listed} all
+ */
+function deadLetters({ waiting, fullness }) {
+  return waiting === null ? "?" : counted(waiting, "letter") + (fullness === 1 ? ", full" : "");
 }
 
 /**
@@ -183,8 +197,8 @@ function withDeadLettersAsOne(buffers) {
  * their order, so that rows do not move under the pointer.
  * @param {Listed} buffer
  */
-function urgency({ waiting, capacity }) {
-  return waiting !== null && waiting >= capacity ? Math.min(capacity, 2) : 0;
+function urgency({ fullness, capacity }) {
+  return fullness === 1 ? Math.min(capacity, 2) : 0;
 }
 
 /** @param {Listed} port */

@@ -92,7 +92,7 @@ final class Blame {
         return stays(end) ? 3 : 2;
     }
 
-    private boolean isPut(int terminal) {
+    boolean isPut(int terminal) {
         return terminal < circuit.ends && circuit.end(terminal).kind() == End.Kind.PUT;
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,12 @@ final class Circuit {
             case RULES -> rules(atom).originates;
             default -> false;
         };
+    }
+
+    int[] deadLetterEnds() {
+        return IntStream.range(0, ends)
+                .filter(end -> kind[end] == Kind.SINK && end(end).node() == End.NO_NODE)
+                .toArray();
     }
 
     End end(int end) {

@@ -19,10 +19,7 @@ final class Effects {
     Effects(Circuit circuit, Ends ends) {
         this.ends = ends;
         this.circuit = circuit;
-        deadLetterEnds = IntStream.range(0, circuit.ends)
-                .filter(end ->
-                        circuit.kind[end] == Kind.SINK && circuit.end(end).node() == End.NO_NODE)
-                .toArray();
+        deadLetterEnds = circuit.deadLetterEnds();
     }
 
     /** Returns whether anyone could tell that the step has fired: it moves an item at an end, or changes a cell. A step that is {@linkplain #isTooLarge too large}, or for which a cell has no room, counts as none. */

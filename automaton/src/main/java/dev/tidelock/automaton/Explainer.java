@@ -187,6 +187,11 @@ final class Explainer implements View {
             Colouring candidate = search.colouring;
             if (candidate.failure != null) {
                 objections.add(structure(candidate.failure.cause() + ", so the item is to be set aside"));
+                int[] deadLetters = circuit.deadLetterEnds();
+                if (!search.flow.blame.isPut(candidate.failure.origin())
+                        && IntStream.of(deadLetters).noneMatch(actual::usable)) {
+                    IntStream.of(deadLetters).mapToObj(this::obstacle).forEach(objections::add);
+                }
                 search.reject();
                 continue;
             }

@@ -3,10 +3,10 @@ package dev.tidelock.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -189,20 +189,28 @@ class RepairTest {
         }
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void aSiteThatItsLastServerHasLeftTakesNoConnector() {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            cluster.deploy("early", QUEUE, TestCluster.at("*", "c"));
+            assertThat(cluster.awaitWhole().connectors().getFirst().problems()).isEmpty();
             cluster.stop("c1");
             cluster.sites.put("c1", "d");
             cluster.start("c1");
             cluster.awaitStatus(status -> status.shards().size() == 4);
-            cluster.awaitWhole();
+            Status.Reply whole = cluster.awaitWhole();
 
             Throwable refusal = catchThrowable(
                     () -> cluster.deploy("queue", "main(in, out) { fifo<8>(in, out) }", TestCluster.at("*", "c")));
 
-            assumeThat(refusal).isNotNull();
+            assertThat(refusal).hasMessageContaining("site");
+            assertThat(whole.connectors().getFirst().problems())
+                    .singleElement()
+                    .asString()
+                    .startsWith("early is placed at site c, but is on");
+            assertThat(cluster.admin().why(new Why("early/in")).causes())
+                    .extracting(Why.Cause::kind)
+                    .containsExactly(Why.OUTSIDE_SITE);
         }
     }
 }

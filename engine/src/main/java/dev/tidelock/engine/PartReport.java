@@ -26,13 +26,17 @@ public record PartReport(
      *
      * @param flowed steps that used it since the term began
      * @param flowedBytes of the values in those uses
+     * @param refused puts that were refused for their items since the term began
+     * @param lastRefusal the cause of the last of those
      * @param waiting operations at a port, items in a buffer as this end knows them, or 1 for a cell whose content is
      *     not its initial one
      * @param heldBytes of the items in a buffer as this end knows them
      * @param capacity of a buffer; otherwise 0
+     * @param fullness of a buffer, from 0 to 1: the greater of the shares of its places and of its bytes that are in use
      * @param overLimit whether it holds as many bytes as it may
      * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
      * @param clients of a port
+     * @param closedToNewClients why a port turns new clients away; null if it does not
      */
     public record EndReport(
             int region,
@@ -40,12 +44,16 @@ public record PartReport(
             String name,
             long flowed,
             long flowedBytes,
+            long refused,
+            @Nullable String lastRefusal,
             long waiting,
             long heldBytes,
             int capacity,
+            double fullness,
             boolean overLimit,
             @Nullable Long nextItem,
-            List<ClientReport> clients) {}
+            List<ClientReport> clients,
+            @Nullable String closedToNewClients) {}
 
     /**
      * Outcomes are kept for {@code done < seq < nextSeq}.

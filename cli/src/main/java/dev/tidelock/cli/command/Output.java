@@ -4,6 +4,7 @@ import dev.tidelock.model.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Results go to stdout, as text or as one line of JSON; everything else goes to stderr. */
@@ -85,5 +86,9 @@ final class Output {
             }
         }
         return safe.toString();
+    }
+
+    static @Nullable String percent(@Nullable Double share) {
+        return share == null ? null : "%,.0f%%".formatted(100 * share);
     }
 }

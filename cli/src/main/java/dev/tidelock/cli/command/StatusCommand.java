@@ -33,7 +33,10 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--shards", description = "List every shard, not only those that wait for something.")
     boolean allShards;
 
-    @Option(names = "--check", description = "Exit with 1 unless every shard has a leader and all its copies.")
+    @Option(
+            names = "--check",
+            description =
+                    "Exit with 1 unless every shard has a leader and all its copies, and no connector has a problem.")
     boolean check;
 
     @Mixin
@@ -46,19 +49,32 @@ final class StatusCommand implements Callable<Integer> {
     public Integer call() {
         Status.Reply status = cluster.call("status", new Status(connector), Status.Reply.class);
         output.report(status, () -> print(status));
-        return check && !healthy(status) ? Failure.REFUSED : 0;
+        return check && !(healthy(status) && problems(status).isEmpty()) ? Failure.REFUSED : 0;
     }
 
     private static boolean healthy(Status.Reply status) {
         return status.unavailable() == 0 && status.underReplicated() == 0;
     }
 
+    private static List<String> problems(Status.Reply status) {
+        return status.connectors().stream()
+                .flatMap(connector -> connector.problems().stream())
+                .toList();
+    }
+
+    private static String headline(Status.Reply status) {
+        if (!healthy(status)) {
+            return "Degraded: %s unavailable, %d under-replicated."
+                    .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated());
+        }
+        return problems(status).isEmpty()
+                ? "Healthy: every shard has a leader, and every copy has caught up."
+                : "Degraded: the shards are whole, but a connector has a problem.";
+    }
+
     private void print(Status.Reply status) {
-        Output.line(
-                healthy(status)
-                        ? "Healthy: every shard has a leader, and every copy has caught up."
-                        : "Degraded: %s unavailable, %d under-replicated."
-                                .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated()));
+        Output.line(headline(status));
+        problems(status).forEach(problem -> Output.line("  " + problem));
         Output.table("SERVER,SITE,MACHINE,ADDRESS,HTTP,VERSION,STATE", status.servers(), server -> new Object[] {
             server.id(),
             server.site(),
@@ -101,7 +117,9 @@ final class StatusCommand implements Callable<Integer> {
             connector.fragments().stream()
                     .mapToInt(Status.FragmentStatus::count)
                     .sum(),
-            fills.size() < connector.buffers().size() ? buffered + " or more" : buffered,
+            fills.size() == connector.buffers().size()
+                    ? buffered
+                    : (buffered == 0 ? "not known" : buffered + " or more"),
             Output.some(servers, NAMES_SHOWN)
         };
     }
@@ -114,7 +132,7 @@ final class StatusCommand implements Callable<Integer> {
             String.join(", ", fragment.copies()),
             Output.some(fragment.nodes(), NAMES_SHOWN)
         });
-        Output.table("BUFFER,FILL,CAPACITY", connector.buffers(), buffer ->
-                new Object[] {buffer.name(), buffer.fill(), buffer.capacity()});
+        Output.table("BUFFER,FILL,CAPACITY,FULL", connector.buffers(), buffer ->
+                new Object[] {buffer.name(), buffer.fill(), buffer.capacity(), Output.percent(buffer.fullness())});
     }
 }

@@ -7,6 +7,7 @@ import java.io.Console;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,39 +73,42 @@ final class TopCommand implements Runnable {
     }
 
     private void print(Top.Reply top) {
-        Output.line("%,.0f puts a second, on %s and %s. The balancer is %s."
+        Output.line("%s%,.0f puts a second, on %s and %s. The balancer is %s."
                 .formatted(
+                        top.connectors().stream().allMatch(Top.ConnectorLoad::complete) ? "" : "At least ",
                         top.connectors().stream()
-                                .mapToDouble(Top.ConnectorLoad::putsPerSecond)
+                                .flatMap(connector -> Stream.ofNullable(connector.putsPerSecond()))
+                                .mapToDouble(Double::doubleValue)
                                 .sum(),
                         Output.count(top.connectors().size(), "connector"),
                         Output.count(top.servers().size(), "server"),
                         top.balancing() ? "on" : "off"));
         Output.table(
-                "CONNECTOR,PUTS/S,TAKES/S,STEPS/S,BUFFERED,BYTES,FULLEST,SERVERS",
-                ranked(top.connectors(), Comparator.comparingDouble(Top.ConnectorLoad::fill)),
+                "CONNECTOR,PUTS/S,TAKES/S,STEPS/S,BUFFERED,BYTES,FULLEST,DEAD,SERVERS",
+                ranked(top.connectors(), Top.greatestFirst(Top.ConnectorLoad::fill)),
                 connector -> new Object[] {
                     connector.name(),
                     whole(connector.putsPerSecond()),
                     whole(connector.takesPerSecond()),
                     whole(connector.stepsPerSecond()),
-                    "%,d".formatted(connector.bufferedItems()),
-                    "%,d".formatted(connector.bufferedBytes()),
-                    percent(connector.fill()),
+                    whole(connector.bufferedItems()),
+                    whole(connector.bufferedBytes()),
+                    Output.percent(connector.fill()),
+                    whole(connector.deadLetters()),
                     Output.some(connector.servers(), SERVERS_SHOWN) + (connector.complete() ? "" : " (incomplete)")
                 });
         Output.table(
                 "SERVER,SITE,STEPS/S,CPU,LOAD,SPEED,BUFFERED,BYTES",
-                ranked(top.servers(), Comparator.comparingLong(Top.ServerLoad::bufferedBytes)),
+                ranked(top.servers(), Top.greatestFirst(Top.ServerLoad::bufferedBytes)),
                 server -> new Object[] {
                     server.id(),
                     server.site(),
                     whole(server.stepsPerSecond()),
-                    percent(server.cpu()),
-                    percent(server.load()),
-                    percent(server.speed()),
-                    "%,d".formatted(server.bufferedItems()),
-                    "%,d".formatted(server.bufferedBytes())
+                    Output.percent(server.cpu()),
+                    Output.percent(server.load()),
+                    Output.percent(server.speed()),
+                    whole(server.bufferedItems()),
+                    whole(server.bufferedBytes())
                 });
         Output.table(
                 "AGO,MOVE,FROM,TO,STATE,REASON",
@@ -120,16 +124,12 @@ final class TopCommand implements Runnable {
     }
 
     private <T> List<T> ranked(List<T> byLoad, Comparator<T> fill) {
-        return (order == Order.FILL ? byLoad.stream().sorted(fill.reversed()) : byLoad.stream())
+        return (order == Order.FILL ? byLoad.stream().sorted(fill) : byLoad.stream())
                 .limit(rows)
                 .toList();
     }
 
-    private static String whole(double figure) {
-        return "%,.0f".formatted(figure);
-    }
-
-    private static @Nullable String percent(@Nullable Double share) {
-        return share == null ? null : whole(100 * share) + "%";
+    private static @Nullable String whole(@Nullable Number figure) {
+        return figure == null ? null : "%,.0f".formatted(figure.doubleValue());
     }
 }

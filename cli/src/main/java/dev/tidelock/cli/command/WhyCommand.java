@@ -26,11 +26,10 @@ final class WhyCommand implements Runnable {
     }
 
     static String inWords(Why.Reply reply) {
-        if (reply.causes().isEmpty()) {
-            return "Nothing blocks " + reply.port() + ".";
-        }
+        boolean free = reply.causes().stream().allMatch(cause -> cause.kind().equals(Why.OUTSIDE_SITE));
+        String heading = free ? "Nothing blocks " + reply.port() + "." : reply.port() + " waits:";
         return reply.causes().stream()
-                .map(cause -> "  " + cause.text() + (cause.server() == null ? "" : " (on " + cause.server() + ")"))
-                .collect(Collectors.joining("\n", reply.port() + " waits:\n", ""));
+                .map(cause -> "\n  " + cause.text() + (cause.server() == null ? "" : " (on " + cause.server() + ")"))
+                .collect(Collectors.joining("", heading, ""));
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.admin;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Port;
@@ -44,6 +46,7 @@ final class Census {
     private final Map<Integer, Map<String, CopyReport>> reports = new HashMap<>();
     private final Map<String, String> faults = new TreeMap<>();
     private final Fills fills = new Fills();
+    private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
     private final List<Enrolment> members;
 
     Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
@@ -55,6 +58,7 @@ final class Census {
                     .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
                             .put(server, copy));
             survey.fills().forEach(fills::add);
+            survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
             if (survey.fault() != null) {
                 faults.put(server, survey.fault());
             }
@@ -279,13 +283,19 @@ final class Census {
                             alike.nodes(), server, catalog.copies(shard), region, shard, count));
         });
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
-                .map(buffer -> new Status.BufferStatus(buffer.name(), fills.of(layout, buffer), buffer.capacity()));
+                .map(buffer -> new Status.BufferStatus(
+                        buffer.name(), fills.of(layout, buffer), buffer.capacity(), fills.fullness(layout, buffer)));
+        Stream<String> problems = Stream.concat(
+                fullPorts.get(layout.id()).stream()
+                        .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),
+                Problems.outsideSite(catalog, deployment));
         return new Status.ConnectorStatus(
                 deployment.name(),
                 deployment.stage().word(),
                 ports,
                 fragments.toList(),
                 buffers.toList(),
-                Subject.connector(deployment.name()).versionIn(catalog));
+                Subject.connector(deployment.name()).versionIn(catalog),
+                problems.toList());
     }
 }

@@ -72,6 +72,13 @@ final class EndCensus {
         return place == null ? null : fills.of(layout, place);
     }
 
+    /** Null if it is not known, or the end is no buffer's. */
+    @Nullable
+    Double fullness(String buffer) {
+        Layout.BufferPlace place = buffers.get(buffer);
+        return place == null ? null : fills.fullness(layout, place);
+    }
+
     /** The shards that were asked and did not report their ends. */
     List<Integer> silent() {
         return List.copyOf(silent);

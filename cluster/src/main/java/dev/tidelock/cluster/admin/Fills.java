@@ -4,6 +4,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.shard.Queries.Fill;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How many items buffers hold, from what their shards said. */
@@ -14,6 +15,19 @@ final class Fills {
 
     void add(Fill fill) {
         sides.put(new Side(fill.deployment(), fill.buffer(), fill.writing()), fill);
+    }
+
+    /** From 0 to 1; null if its items are not known. */
+    @Nullable
+    Double fullness(Layout layout, Layout.BufferPlace buffer) {
+        Long items = of(layout, buffer);
+        if (items == null) {
+            return null;
+        }
+        return Stream.of(false, true)
+                .flatMap(writing -> Stream.ofNullable(sides.get(new Side(layout.id(), buffer.name(), writing))))
+                .mapToDouble(Fill::fullness)
+                .reduce((double) items / buffer.capacity(), Math::max);
     }
 
     /** Counts the items that have yet to cross a split buffer too. Null if a shard that may hold some did not answer. */

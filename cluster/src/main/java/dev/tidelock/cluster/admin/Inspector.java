@@ -145,8 +145,11 @@ final class Inspector {
                         end.region(),
                         endNodes.getOrDefault(new EndName(end.kind(), end.name()), End.NO_NODE),
                         end.flowed(),
+                        end.refused(),
+                        end.lastRefusal(),
                         waiting,
-                        end.capacity()));
+                        end.capacity(),
+                        ends.fullness(end.name())));
             }
         }
         return new Describe.Reply(

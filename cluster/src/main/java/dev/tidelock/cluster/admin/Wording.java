@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
         int shard =
                 requireNonNull(deployment.layout().ports().get(port)).place().shard();
         List<Why.Cause> worded = new ArrayList<>(heldBack(port, shard, true));
+        turnsClientsAway(port, shard).ifPresent(worded::add);
         for (Explanation.Cause cause : causes) {
             List<Why.Cause> exact = switch (cause.kind()) {
                 // The sink of a lossy looks held while it cannot tell whether a take waits.
@@ -39,8 +41,18 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
                 default -> List.of();
             };
             worded.addAll(exact.isEmpty() ? List.of(word(cause)) : exact);
+            turnsClientsAway(cause.name(), cause.shard()).ifPresent(worded::add);
         }
+        Problems.outsideSite(catalog, deployment)
+                .forEach(text -> worded.add(new Why.Cause(Why.OUTSIDE_SITE, deployment.name(), null, text)));
         return worded.stream().distinct().toList();
+    }
+
+    private Optional<Why.Cause> turnsClientsAway(String port, int shard) {
+        return Optional.ofNullable(ends.port(port))
+                .map(EndReport::closedToNewClients)
+                .map(cause -> new Why.Cause(
+                        "port-full", port, leaders.lastKnown(shard), Problems.fullPort(deployment, port, cause)));
     }
 
     private List<Why.Cause> heldBack(Explanation.Cause cause, String askedPort) {

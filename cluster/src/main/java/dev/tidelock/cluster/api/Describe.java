@@ -32,7 +32,20 @@ public record Describe(String connector) {
      * @param kind put, take, push, pop or cell
      * @param node its index in the connector, or -1
      * @param flowed steps that used it since its shard's leader was elected
+     * @param refused puts that were refused for their items in that time
+     * @param lastRefusal the cause of the last of those
      * @param waiting operations at a port, or items in a buffer
+     * @param fullness as in {@link Status.BufferStatus}
      */
-    public record Flow(String kind, String name, int region, int node, long flowed, long waiting, int capacity) {}
+    public record Flow(
+            String kind,
+            String name,
+            int region,
+            int node,
+            long flowed,
+            long refused,
+            @Nullable String lastRefusal,
+            long waiting,
+            int capacity,
+            @Nullable Double fullness) {}
 }

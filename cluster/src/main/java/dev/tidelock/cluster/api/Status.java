@@ -45,14 +45,20 @@ public record Status(@Nullable String connector) {
             List<String> copies,
             @Nullable String waitingFor) {}
 
-    /** {@code state} is "running", "installing", "changing" or "stopping". */
+    /**
+     * One connector.
+     *
+     * @param state "running", "installing", "changing" or "stopping"
+     * @param problems what an operator should mend, in words
+     */
     public record ConnectorStatus(
             String name,
             String state,
             List<Port> ports,
             List<FragmentStatus> fragments,
             List<BufferStatus> buffers,
-            String ifVersion) {}
+            String ifVersion,
+            List<String> problems) {}
 
     /**
      * One fragment, or several on one shard that have only hidden nodes. Those are listed singly only if the request
@@ -65,6 +71,15 @@ public record Status(@Nullable String connector) {
     public record FragmentStatus(
             List<String> nodes, @Nullable String server, List<String> copies, int region, int shard, int count) {}
 
-    /** {@code fill} is null if the buffer's shard did not answer. */
-    public record BufferStatus(String name, @Nullable Long fill, int capacity) {}
+    /**
+     * One buffer. Its figures are null if its shard did not answer.
+     *
+     * @param fill its items
+     * @param fullness from 0 to 1: the greater of the shares of its places and of its bytes that are in use
+     */
+    public record BufferStatus(
+            String name,
+            @Nullable Long fill,
+            int capacity,
+            @Nullable Double fullness) {}
 }

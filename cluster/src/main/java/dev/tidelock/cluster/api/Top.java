@@ -1,10 +1,17 @@
 package dev.tidelock.cluster.api;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Asks where the load is. Rates are over the last few seconds. */
 public record Top() {
+    /** What is not known comes last. */
+    public static <T, F extends Comparable<F>> Comparator<T> greatestFirst(Function<T, @Nullable F> figure) {
+        return Comparator.comparing(figure, Comparator.nullsLast(Comparator.reverseOrder()));
+    }
+
     /**
      * The load, busiest first.
      *
@@ -15,25 +22,32 @@ public record Top() {
             List<ConnectorLoad> connectors, List<ServerLoad> servers, boolean balancing, List<Move> moves) {}
 
     /**
-     * One connector. Buffers that hold only its own tokens are left out.
+     * One connector. Buffers that hold only its own tokens are left out. The figures are null if none of its servers
+     * answered.
      *
-     * @param fill how full its fullest buffer is, from 0 to 1
+     * @param deadLetters these count in no other figure
+     * @param fill how full its fullest buffer is, by places or by bytes, from 0 to 1
      * @param servers those that run it
-     * @param complete false if a server that runs part of it did not answer
+     * @param complete false if a server that runs part of it did not answer, or has yet to measure its rates
      */
     public record ConnectorLoad(
             String name,
-            double putsPerSecond,
-            double takesPerSecond,
-            double stepsPerSecond,
-            long bufferedItems,
-            long bufferedBytes,
-            double fill,
+            @Nullable Double putsPerSecond,
+            @Nullable Double takesPerSecond,
+            @Nullable Double stepsPerSecond,
+            @Nullable Long bufferedItems,
+            @Nullable Long bufferedBytes,
+            @Nullable Long deadLetters,
+            @Nullable Double fill,
             List<String> servers,
-            boolean complete) {}
+            boolean complete) {
+        public @Nullable Double busierRate() {
+            return putsPerSecond == null || takesPerSecond == null ? null : Math.max(putsPerSecond, takesPerSecond);
+        }
+    }
 
     /**
-     * One server.
+     * One server. What it runs and holds is null if it did not answer.
      *
      * @param cpu the cores that its process uses; null if it did not answer, or holds no copy and was not asked
      * @param load the cores that the balancer reckons its machine's work to take, as a leader and as a follower
@@ -42,12 +56,12 @@ public record Top() {
     public record ServerLoad(
             String id,
             String site,
-            double stepsPerSecond,
+            @Nullable Double stepsPerSecond,
             @Nullable Double cpu,
             @Nullable Double load,
             @Nullable Double speed,
-            long bufferedItems,
-            long bufferedBytes) {}
+            @Nullable Long bufferedItems,
+            @Nullable Long bufferedBytes) {}
 
     /**
      * One decision of the balancer's.

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks what a port, written {@code CONNECTOR/PORT}, waits for. */
 public record Why(String port) {
+    /** The one kind of cause that blocks nothing. */
+    public static final String OUTSIDE_SITE = "outside-site";
+
     /** The causes, nearest first; none if an operation at the port can complete. */
     public record Reply(String port, List<Cause> causes) {}
 

@@ -120,7 +120,12 @@ final class Slots {
                 .filter(shard -> atHome(shard) && !shard.siteDurable())
                 .map(Shard::site)
                 .collect(Collectors.toSet());
+        Set<String> sites =
+                catalog.members().stream().map(member -> member.server().site()).collect(Collectors.toSet());
         for (Shard shard : usable) {
+            if (!sites.contains(shard.site())) {
+                continue;
+            }
             // A shard away from its home shares a server with another, so it is used only if its site has no better.
             if (atHome(shard) || shard.siteDurable() || !servedSites.contains(shard.site())) {
                 String machine = catalog.requireServer(shard.intended().getFirst())

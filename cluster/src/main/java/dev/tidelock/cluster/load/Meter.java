@@ -4,7 +4,6 @@ import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
-import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.load.ServerLoad.PartLoad;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -66,15 +65,19 @@ public final class Meter {
     /** Asks every server that holds a copy of a data shard, and leaves out those that do not answer promptly. */
     public static Map<String, ServerLoad> survey(
             Calls calls, Catalog catalog, Duration span, Map<String, Map<String, Long>> roundTripNanos) {
-        Set<String> holders = catalog.dataShards().stream()
-                .flatMap(shard -> shard.holders().stream())
-                .collect(Collectors.toSet());
+        Set<String> holders = holders(catalog);
         Duration timeout = Duration.ofMillis(1200L + holders.size());
         return calls.answers(holders, server -> {
             String site = catalog.requireServer(server).server().site();
             Request request = new Request(span.toMillis(), site, roundTripNanos.getOrDefault(site, Map.of()));
             return calls.call(server, LOAD, request, timeout);
         });
+    }
+
+    static Set<String> holders(Catalog catalog) {
+        return catalog.dataShards().stream()
+                .flatMap(shard -> shard.holders().stream())
+                .collect(Collectors.toSet());
     }
 
     private ServerLoad measure(Request request) {
@@ -127,11 +130,7 @@ public final class Meter {
         for (PartReport part : reports) {
             Deployment deployment = view.get().deployed(part.connector());
             if (deployment != null && deployment.layout().id() == part.deployment()) {
-                Set<String> tokenBuffers = deployment.layout().buffers().stream()
-                        .filter(Layout.BufferPlace::tokensOnly)
-                        .map(Layout.BufferPlace::name)
-                        .collect(Collectors.toSet());
-                parts.put(part.deployment(), PartCounts.of(part, tokenBuffers));
+                parts.put(part.deployment(), PartCounts.of(part, deployment.layout()));
             }
         }
         return new Counts(parts);
@@ -156,9 +155,7 @@ public final class Meter {
                     shard,
                     traffic,
                     sites.get(new Audience.Seat(part.connector(), shard)),
-                    part.items(),
-                    part.bytes(),
-                    part.fill()));
+                    part.buffers()));
         });
     }
 }

@@ -1,26 +1,23 @@
 package dev.tidelock.cluster.load;
 
 import dev.tidelock.cluster.Output;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.shard.BufferTotals;
 import dev.tidelock.engine.PartReport;
-import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A part's running totals, and what its buffers hold. */
-record PartCounts(String connector, long steps, List<Flow> flows, long items, long bytes, double fill) {
+record PartCounts(String connector, long steps, List<Flow> flows, BufferTotals buffers) {
     /** A busy client gathers its operations into about this many requests a second. */
     private static final double REQUESTS_PER_CLIENT = 70;
 
     /** What has passed one end. */
     record Flow(End.Kind kind, long uses, long bytes, int clients) {}
 
-    static PartCounts of(PartReport part, Set<String> tokenBuffers) {
-        List<EndReport> buffers = part.ends().stream()
-                .filter(end -> end.kind() == End.Kind.POP && !tokenBuffers.contains(end.name()))
-                .toList();
+    static PartCounts of(PartReport part, Layout layout) {
         return new PartCounts(
                 part.connector(),
                 part.steps(),
@@ -31,12 +28,7 @@ record PartCounts(String connector, long steps, List<Flow> flows, long items, lo
                                 end.flowedBytes(),
                                 end.clients().size()))
                         .toList(),
-                buffers.stream().mapToLong(EndReport::waiting).sum(),
-                buffers.stream().mapToLong(EndReport::heldBytes).sum(),
-                buffers.stream()
-                        .mapToDouble(end -> Math.min(1, (double) end.waiting() / Math.max(1, end.capacity())))
-                        .max()
-                        .orElse(0));
+                BufferTotals.of(layout, List.of(part)));
     }
 
     /** Totals start afresh in each term, and when a part comes back to a shard. */

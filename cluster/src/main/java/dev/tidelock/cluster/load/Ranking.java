@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.load;
 
+import java.util.Set;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -8,6 +9,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.load.ServerLoad.PartLoad;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.shard.BufferTotals;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the servers' measurements by connector and by server, for {@code top}. */
@@ -30,6 +33,29 @@ public final class Ranking {
 
     private record Run(String server, PartLoad part) {}
 
+    /** Sums over the parts, all of which are null if the parts are not known. */
+    private record Sums(@Nullable List<PartLoad> parts) {
+        @Nullable
+        Double rate(ToDoubleFunction<Traffic> figure) {
+            if (parts == null) {
+                return null;
+            }
+            double sum = parts.stream()
+                    .map(PartLoad::traffic)
+                    .filter(Objects::nonNull)
+                    .mapToDouble(figure)
+                    .sum();
+            return Math.rint(sum * 10) / 10;
+        }
+
+        @Nullable
+        Long held(ToLongFunction<BufferTotals> figure) {
+            return parts == null
+                    ? null
+                    : parts.stream().map(PartLoad::buffers).mapToLong(figure).sum();
+        }
+    }
+
     private final Map<String, ServerLoad> loads;
     private final Opinion opinion;
     private final Map<Where, Run> runs = new HashMap<>();
@@ -43,22 +69,20 @@ public final class Ranking {
 
     public static Top.Reply take(Calls calls, Catalog catalog, Opinion opinion) {
         Ranking ranking = new Ranking(Meter.survey(calls, catalog, SPAN, Map.of()), opinion);
+        Set<String> asked = Meter.holders(catalog);
         return new Top.Reply(
                 catalog.deployments().stream()
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                         .map(ranking::connector)
-                        .sorted(Comparator.comparingDouble((Top.ConnectorLoad load) ->
-                                        Math.max(load.putsPerSecond(), load.takesPerSecond()))
-                                .thenComparingDouble(Top.ConnectorLoad::stepsPerSecond)
-                                .thenComparingLong(Top.ConnectorLoad::bufferedBytes)
-                                .reversed())
+                        .sorted(Top.greatestFirst(Top.ConnectorLoad::busierRate)
+                                .thenComparing(Top.greatestFirst(Top.ConnectorLoad::stepsPerSecond))
+                                .thenComparing(Top.greatestFirst(Top.ConnectorLoad::bufferedBytes)))
                         .toList(),
                 catalog.members().stream()
                         .map(Enrolment::server)
                         .sorted(Server.IN_ORDER)
-                        .map(ranking::server)
-                        .sorted(Comparator.comparingDouble(Top.ServerLoad::stepsPerSecond)
-                                .reversed())
+                        .map(server -> ranking.server(server, asked.contains(server.id())))
+                        .sorted(Top.greatestFirst(Top.ServerLoad::stepsPerSecond))
                         .toList(),
                 catalog.balancing(),
                 opinion.moves());
@@ -70,40 +94,38 @@ public final class Ranking {
                 .map(shard -> runs.get(new Where(layout.id(), shard)))
                 .filter(Objects::nonNull)
                 .toList();
-        List<PartLoad> parts = found.stream().map(Run::part).toList();
+        Sums sums =
+                new Sums(found.isEmpty() ? null : found.stream().map(Run::part).toList());
         return new Top.ConnectorLoad(
                 deployment.name(),
-                rate(parts, Traffic::puts),
-                rate(parts, Traffic::takes),
-                rate(parts, Traffic::steps),
-                parts.stream().mapToLong(PartLoad::bufferedItems).sum(),
-                parts.stream().mapToLong(PartLoad::bufferedBytes).sum(),
-                parts.stream().mapToDouble(PartLoad::fill).max().orElse(0),
+                sums.rate(Traffic::puts),
+                sums.rate(Traffic::takes),
+                sums.rate(Traffic::steps),
+                sums.held(BufferTotals::items),
+                sums.held(BufferTotals::bytes),
+                sums.held(BufferTotals::deadLetters),
+                found.stream()
+                        .map(run -> run.part().buffers().fullness())
+                        .max(Comparator.naturalOrder())
+                        .orElse(null),
                 found.stream().map(Run::server).distinct().toList(),
-                found.size() == layout.parts().size());
+                found.stream().filter(run -> run.part().traffic() != null).count()
+                        == layout.parts().size());
     }
 
-    private Top.ServerLoad server(Server server) {
+    /** One that was not asked holds no copy, and so is known to run nothing. */
+    private Top.ServerLoad server(Server server, boolean asked) {
         ServerLoad load = loads.get(server.id());
-        List<PartLoad> parts = load == null ? List.of() : load.parts();
+        Sums sums = load != null ? new Sums(load.parts()) : new Sums(asked ? null : List.of());
         return new Top.ServerLoad(
                 server.id(),
                 server.site(),
-                rate(parts, Traffic::steps),
+                sums.rate(Traffic::steps),
                 rounded(load == null ? null : load.usage().cpu()),
                 rounded(opinion.loads().get(server.machine())),
                 rounded(opinion.speeds().get(server.machine())),
-                parts.stream().mapToLong(PartLoad::bufferedItems).sum(),
-                parts.stream().mapToLong(PartLoad::bufferedBytes).sum());
-    }
-
-    private static double rate(List<PartLoad> parts, ToDoubleFunction<Traffic> figure) {
-        double sum = parts.stream()
-                .map(PartLoad::traffic)
-                .filter(Objects::nonNull)
-                .mapToDouble(figure)
-                .sum();
-        return Math.rint(sum * 10) / 10;
+                sums.held(BufferTotals::items),
+                sums.held(BufferTotals::bytes));
     }
 
     private static @Nullable Double rounded(@Nullable Double figure) {

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.load;
 
+import dev.tidelock.cluster.shard.BufferTotals;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts) {
     /**
-     * One part. Buffers that hold only the connector's own tokens are left out.
+     * One part.
      *
      * @param traffic null if the part has only just started here
      * @param clientSite where most of its clients are; null if that is not known
-     * @param fill how full its fullest buffer is, from 0 to 1
      */
     public record PartLoad(
             String connector,
@@ -24,7 +24,5 @@ public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts) {
             int shard,
             @Nullable Traffic traffic,
             @Nullable String clientSite,
-            long bufferedItems,
-            long bufferedBytes,
-            double fill) {}
+            BufferTotals buffers) {}
 }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
@@ -31,7 +32,8 @@ public final class Gauges {
     private final Map<String, Long> engineTotals = new ConcurrentHashMap<>();
     private volatile List<CopyReport> reports = List.of();
     private volatile Deadline reportsExpiry = Deadline.after(Duration.ZERO);
-    private volatile long catalogVersion;
+    private final ConnectorCounters connectorCounters = new ConnectorCounters();
+    private volatile Catalog catalog = Catalog.EMPTY;
 
     public Gauges(Copies copies, Tally tally) {
         this.copies = copies;
@@ -41,7 +43,8 @@ public final class Gauges {
     void sample(Catalog catalog, List<CopyReport> latest) {
         reports = latest;
         reportsExpiry = Deadline.after(SAMPLE_LIFE);
-        catalogVersion = catalog.version();
+        this.catalog = catalog;
+        connectorCounters.retain(name -> catalog.deployed(name) != null);
         samples.keySet().removeIf(shard -> copies.host(shard) == null);
         for (CopyReport report : latest) {
             EngineHost host = copies.host(report.shard());
@@ -58,7 +61,11 @@ public final class Gauges {
                 .map(PartReport::connector)
                 .toList());
         Sample before = samples.put(host.shard(), now);
-        Map<String, Long> earlier = before != null && before.term() == now.term() ? before.counters() : Map.of();
+        if (before == null || before.term() != now.term()) {
+            before = new Sample(now.term(), Map.of(), List.of(), now.expiry());
+        }
+        connectorCounters.add(before.parts(), now.parts());
+        Map<String, Long> earlier = before.counters();
         now.counters()
                 .forEach((name, count) -> engineTotals.merge(name, count - earlier.getOrDefault(name, 0L), Long::sum));
     }
@@ -73,7 +80,8 @@ public final class Gauges {
                 counter("turn_seconds", "Time that engines spent in turns", seconds(tally.turnNanos.sum())),
                 counter("frames_sent", "Frames sent to other shards", tally.framesSent.sum()),
                 counter("frames_dropped", "Frames that found no leader or no room", tally.framesDropped.sum()),
-                new Reading("catalog_version", "The catalog as known here", false, Map.of(), (double) catalogVersion)));
+                new Reading(
+                        "catalog_version", "The catalog as known here", false, Map.of(), (double) catalog.version())));
         new TreeMap<>(engineTotals).forEach((name, count) -> {
             String words = name.replaceAll("([a-z])([A-Z])", "$1 $2").toLowerCase(Locale.ROOT);
             all.add(counter(words.replaceAll("[^a-z0-9]", "_"), "Engines here: " + words.replace('_', ' '), count));
@@ -81,6 +89,7 @@ public final class Gauges {
         // Sampling stands still while the disk hangs, and the copies then take no part.
         boolean stale = reportsExpiry.passed();
         reports.forEach(report -> addShard(all, stale ? report.stalled() : report));
+        addTraffic(all);
         addConnectors(all);
         return all;
     }
@@ -100,6 +109,16 @@ public final class Gauges {
         all.add(gauge("inbox_bytes", "Input that waits for the engine", labels, host == null ? 0 : host.inboxBytes()));
     }
 
+    private void addTraffic(List<Reading> all) {
+        connectorCounters.byConnector().forEach((name, counts) -> {
+            Map<String, String> labels = Map.of("connector", name);
+            all.add(new Reading("connector_steps", "Steps decided here", true, labels, (double) counts.steps()));
+            all.add(new Reading("connector_puts", "Puts that steps took here", true, labels, (double) counts.puts()));
+            all.add(new Reading(
+                    "connector_takes", "Takes that steps served here", true, labels, (double) counts.takes()));
+        });
+    }
+
     private void addConnectors(List<Reading> all) {
         Map<String, List<PartReport>> connectors = new TreeMap<>();
         samples.values().stream()
@@ -110,32 +129,42 @@ public final class Gauges {
                         .computeIfAbsent(part.connector(), _ -> new ArrayList<>())
                         .add(part));
         connectors.forEach((name, parts) -> {
+            Deployment deployment = catalog.deployed(name);
+            if (deployment == null) {
+                return;
+            }
+            BufferTotals buffers = BufferTotals.of(deployment.layout(), parts);
             Map<String, String> labels = Map.of("connector", name);
-            Predicate<End.Kind> reading = kind -> kind == End.Kind.POP;
             long inDoubt = parts.stream().mapToLong(PartReport::inDoubt).sum();
-            long items = sum(parts, reading, PartReport.EndReport::waiting);
             long crossing =
                     sum(parts, kind -> kind == End.Kind.PUSH, end -> end.nextItem() == null ? 0 : end.waiting());
-            long places = sum(parts, reading, PartReport.EndReport::capacity);
             long waiting = sum(parts, End.Kind::port, PartReport.EndReport::waiting);
             all.add(gauge("in_doubt_rounds", "Prepared rounds that wait for a decision", labels, inDoubt));
-            Predicate<End.Kind> putting = kind -> kind == End.Kind.PUT;
-            Predicate<End.Kind> taking = kind -> kind == End.Kind.TAKE;
-            long steps = parts.stream().mapToLong(PartReport::steps).sum();
-            long puts = sum(parts, putting, PartReport.EndReport::flowed);
-            long takes = sum(parts, taking, PartReport.EndReport::flowed);
-            long bytes = sum(parts, reading, PartReport.EndReport::heldBytes);
-            all.add(new Reading("connector_steps", "Steps decided here", true, labels, (double) steps));
-            all.add(new Reading("connector_puts", "Puts that steps took here", true, labels, (double) puts));
-            all.add(new Reading("connector_takes", "Takes that steps served here", true, labels, (double) takes));
-            all.add(gauge("buffer_bytes", "Bytes of the items in the buffers read here", labels, bytes));
-            all.add(gauge("buffer_items", "Items in the buffers read here", labels, items));
+            all.add(gauge("buffer_bytes", "Bytes of the items in the buffers read here", labels, buffers.bytes()));
+            all.add(gauge("buffer_items", "Items in the buffers read here", labels, buffers.items()));
             all.add(gauge(
                     "buffer_items_crossing",
                     "Items written here that the reader's shard has not confirmed",
                     labels,
                     crossing));
-            all.add(gauge("buffer_capacity", "Places in the buffers read here", labels, places));
+            all.add(gauge("buffer_capacity", "Places in the buffers read here", labels, buffers.places()));
+            all.add(new Reading(
+                    "buffer_fullness",
+                    "Of the fullest buffer here, by places or by bytes, from 0 to 1",
+                    false,
+                    labels,
+                    buffers.fullness()));
+            all.add(gauge("dead_letters", "Items here that an expression failed on", labels, buffers.deadLetters()));
+            all.add(gauge(
+                    "port_clients",
+                    "Names that the ports here remember",
+                    labels,
+                    sum(parts, End.Kind::port, end -> end.clients().size())));
+            all.add(gauge(
+                    "full_ports",
+                    "Ports here that turn new clients away",
+                    labels,
+                    sum(parts, End.Kind::port, end -> end.closedToNewClients() == null ? 0 : 1)));
             all.add(gauge("waiting_operations", "Puts and takes that wait for a step", labels, waiting));
         });
     }

@@ -61,8 +61,12 @@ public final class Queries {
     public record Survey(
             List<CopyReport> copies,
             List<Fill> fills,
+            List<FullPort> fullPorts,
             @Nullable String fault,
             String release) {}
+
+    /** A port that turns new clients away, and why. */
+    public record FullPort(long deployment, String port, String cause) {}
 
     /**
      * The items in a whole buffer, or in one half of a split one.
@@ -74,13 +78,19 @@ public final class Queries {
             String buffer,
             boolean writing,
             long items,
+            double fullness,
             @Nullable Long nextItem) {
         /** The fills that a part's ends report. */
         public static Stream<Fill> of(long deployment, List<PartReport.EndReport> ends) {
             return ends.stream()
                     .filter(end -> end.kind() == End.Kind.POP || end.nextItem() != null)
                     .map(end -> new Fill(
-                            deployment, end.name(), end.kind() == End.Kind.PUSH, end.waiting(), end.nextItem()));
+                            deployment,
+                            end.name(),
+                            end.kind() == End.Kind.PUSH,
+                            end.waiting(),
+                            end.fullness(),
+                            end.nextItem()));
         }
     }
 
@@ -120,21 +130,28 @@ public final class Queries {
                     .filter(report -> withFills && report.used() && copies.host(report.shard()) != null)
                     .map(CopyReport::shard)
                     .toList();
+            List<PartReport> parts = calls.answers(led, this::parts).values().stream()
+                    .flatMap(List::stream)
+                    .toList();
             return new Survey(
                     reports,
-                    calls.answers(led, this::fills).values().stream()
-                            .flatMap(List::stream)
+                    parts.stream()
+                            .flatMap(part -> Fill.of(part.deployment(), part.ends()))
                             .toList(),
+                    parts.stream().flatMap(Queries::fullPorts).toList(),
                     fault.get().orElse(null),
                     Release.VERSION);
         });
     }
 
-    private List<Fill> fills(int shard) {
-        List<PartReport> parts = look(shard, FILL_PATIENCE, (admin, done) -> done.complete(admin.report()));
-        return parts.stream()
-                .flatMap(part -> Fill.of(part.deployment(), part.ends()))
-                .toList();
+    private List<PartReport> parts(int shard) {
+        return look(shard, FILL_PATIENCE, (admin, done) -> done.complete(admin.report()));
+    }
+
+    private static Stream<FullPort> fullPorts(PartReport part) {
+        return part.ends().stream()
+                .flatMap(end -> Stream.ofNullable(end.closedToNewClients())
+                        .map(cause -> new FullPort(part.deployment(), end.name(), cause)));
     }
 
     private Ends ends(PartOf part) {

@@ -70,7 +70,7 @@ class CensusTest {
     }
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
-        var none = new Queries.Survey(List.of(), List.of(), null, "0.3.0");
+        var none = new Queries.Survey(List.of(), List.of(), List.of(), null, "0.3.0");
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -82,7 +82,8 @@ class CensusTest {
     }
 
     private static Census census(List<String> leadersMembers, long thirdLogBytes) {
-        return census(leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of(), null, "0.3.0"));
+        return census(
+                leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of(), List.of(), null, "0.3.0"));
     }
 
     private static Census census(List<String> leadersMembers, long thirdLogBytes, Queries.Survey dropped) {
@@ -97,6 +98,6 @@ class CensusTest {
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
         var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, false, null);
-        return new Queries.Survey(List.of(copy), List.of(), null, "0.3.0");
+        return new Queries.Survey(List.of(copy), List.of(), List.of(), null, "0.3.0");
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.balance;
 
+import dev.tidelock.cluster.shard.BufferTotals;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Catalogs;
@@ -275,9 +276,7 @@ final class World {
                                 part.shard(),
                                 traffic(deployment, part, swing),
                                 clientSites.get(deployment.name()),
-                                0,
-                                0,
-                                0));
+                                new BufferTotals(0, 0, 0, 0, 0)));
             }
         });
         Map<String, Set<Integer>> led = catalog.dataShards().stream()

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.load;
 
+import dev.tidelock.cluster.shard.BufferTotals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.load.PartCounts.Flow;
@@ -17,9 +18,7 @@ class PartCountsTest {
                         new Flow(End.Kind.PUT, puts, 1000 * puts, 1),
                         new Flow(End.Kind.TAKE, puts, 1000 * puts, 1),
                         new Flow(End.Kind.TAKE, puts / 10, 100 * puts, 2)),
-                0,
-                0,
-                0);
+                new BufferTotals(0, 0, 0, 0, 0));
     }
 
     @Test

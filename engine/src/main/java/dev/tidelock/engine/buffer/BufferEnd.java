@@ -152,6 +152,16 @@ public final class BufferEnd extends OwnEnd {
         return weight != null && weight.isOverLimit();
     }
 
+    /** The greater of the shares of its places and of its bytes that are in use. */
+    public double fullness() {
+        if (weight == null) {
+            return twin == null ? 0 : twin.fullness();
+        }
+        double places = (double) store.items().size() / buffer.capacity();
+        double bytes = Math.max(weight.fullness(), (double) store.items().bytes() / Limits.BUFFER_BYTES);
+        return Math.min(1, Math.max(places, bytes));
+    }
+
     /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */
     void weigh() {
         if (weight != null) {

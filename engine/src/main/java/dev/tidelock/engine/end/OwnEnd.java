@@ -17,6 +17,11 @@ public abstract class OwnEnd extends LiveEnd {
     public long flowed;
     public long flowedBytes;
 
+    /** Puts that were refused for their items, and the cause of the last. */
+    public long refused;
+
+    public @Nullable String lastRefusal;
+
     protected OwnEnd(EndStore store, Region region, int index) {
         super(store.end(), region, region.own, index);
         this.store = store;
@@ -107,8 +112,13 @@ public abstract class OwnEnd extends LiveEnd {
      */
     public void applied(Hold use, Effect.Use effect, boolean durable) {
         history.usedTicket = region.context.ticket();
-        flowed++;
-        flowedBytes += use.value() == null ? 0 : use.value().size();
+        if (effect.refusal() == null) {
+            flowed++;
+            flowedBytes += use.value() == null ? 0 : use.value().size();
+        } else {
+            refused++;
+            lastRefusal = effect.refusal();
+        }
         contentUnreported = true;
         region.report(this);
         Lane lane = use.lane();

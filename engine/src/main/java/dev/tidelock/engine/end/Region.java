@@ -114,13 +114,19 @@ public abstract class Region {
         stepHappened(holds);
     }
 
+    /** The refusal of a put is agreed on like a step, but is none. */
     public void stepHappened(List<Hold> holds) {
+        hasPass = false;
+        part.account.reconsiderPasses();
+        for (Hold hold : holds) {
+            if (hold.refusal() != null) {
+                return;
+            }
+        }
         long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
         context.count(Counter.STEPS);
         part.steps++;
         part.tracers.countStep();
-        hasPass = false;
-        part.account.reconsiderPasses();
         if (Journal.isNegotiated(stepId)) {
             context.count(Counter.NEGOTIATED_STEPS);
         }

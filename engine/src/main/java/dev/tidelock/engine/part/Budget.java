@@ -375,6 +375,12 @@ public final class Budget {
             return overLimit;
         }
 
+        /** What it holds, as a share of what it could hold beside the shard's other occupants. */
+        public final double fullness() {
+            double room = Math.max(0.0, (double) budget.limitBytes - budget.bytes);
+            return overLimit ? 1 : heapBytes / Math.max((double) kind.allowance, heapBytes + room);
+        }
+
         /** Returns whether {@link #isOverLimit} has changed. */
         public final boolean weigh(long newHeapBytes) {
             account.add(

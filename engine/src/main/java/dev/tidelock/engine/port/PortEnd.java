@@ -103,11 +103,21 @@ public final class PortEnd extends OwnEnd {
         }
     }
 
+    /** Null if a new client can have a lane. */
+    public @Nullable String whyClosedToNewClients() {
+        if (clients.size() >= Limits.CLIENTS_PER_PORT) {
+            return "the port has " + Limits.CLIENTS_PER_PORT + " clients already; collect those that are gone";
+        }
+        return region.part.account.isClosed(Budget.Kind.CLIENTS)
+                ? "the shard has no memory for another client; collect those that are gone"
+                : null;
+    }
+
     /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */
     @Nullable
     ClientLane laneOf(String client) {
         if (!clients.containsKey(client)) {
-            if (clients.size() >= Limits.CLIENTS_PER_PORT || region.part.account.isClosed(Budget.Kind.CLIENTS)) {
+            if (whyClosedToNewClients() != null) {
                 return null;
             }
             region.part.write(new Effect.AddClient(store.index(), nextLane, client, 0));

@@ -78,11 +78,7 @@ public final class PortSession implements Session {
         }
         ClientLane opened = port.laneOf(client);
         if (opened == null) {
-            fail(
-                    Problem.TOO_MANY,
-                    port.lanes().size() >= Limits.CLIENTS_PER_PORT
-                            ? "the port has " + Limits.CLIENTS_PER_PORT + " clients already"
-                            : "the shard has no memory for another client; collect those that are gone");
+            fail(Problem.TOO_MANY, requireNonNull(port.whyClosedToNewClients()));
             return;
         }
         if (port.generations.enter(opened, current, opening)) {

@@ -89,12 +89,16 @@ final class Inspection {
                 end.definition.name(),
                 end.flowed,
                 end.flowedBytes,
+                end.refused,
+                end.lastRefusal,
                 waiting,
                 end.store.items().bytes(),
                 capacity,
+                end instanceof BufferEnd buffered ? buffered.fullness() : 0,
                 end.isOverLimit(),
                 nextItem,
-                clients);
+                clients,
+                end instanceof PortEnd port ? port.whyClosedToNewClients() : null);
     }
 
     private static Explanation.Cause cause(int shard, Inquiry.Finding finding) {
