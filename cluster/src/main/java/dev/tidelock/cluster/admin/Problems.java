@@ -2,7 +2,6 @@ package dev.tidelock.cluster.admin;
 
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
-import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
 import java.util.List;
 import java.util.stream.Stream;

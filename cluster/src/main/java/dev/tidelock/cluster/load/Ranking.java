@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.load;
 
-import java.util.Set;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;

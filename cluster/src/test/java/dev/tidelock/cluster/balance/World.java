@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.balance;
 
-import dev.tidelock.cluster.shard.BufferTotals;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Catalogs;
@@ -14,6 +13,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Traffic;
 import dev.tidelock.cluster.load.Usage;
+import dev.tidelock.cluster.shard.BufferTotals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.load;
 
-import dev.tidelock.cluster.shard.BufferTotals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.load.PartCounts.Flow;
+import dev.tidelock.cluster.shard.BufferTotals;
 import dev.tidelock.model.End;
 import java.util.List;
 import org.junit.jupiter.api.Test;
