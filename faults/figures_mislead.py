@@ -9,7 +9,6 @@ letters   `why` names the dead letters when they are full.
 """
 
 import json
-import time
 
 from cluster import QUEUE, Cluster, Json, Verdict, options, require, run, until
 

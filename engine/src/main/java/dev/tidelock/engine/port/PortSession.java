@@ -1,5 +1,7 @@
 package dev.tidelock.engine.port;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
