@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """B3, docs/clients.md: "Items go to callers in the order of their calls", and a cancelled take's item goes to the next.
 
-A reader has several takes under way. While it is busy with the first item it cancels the second call, which is not
-done yet. The later calls must get the items in order, so that the documented ledger, which skips a `seq` at or below
-its last, has all of them. With `--control` the cancel comes before the items do."""
+A reader has several takes under way. While it is busy with the first item it cancels the second call. That either
+gives its item to the next caller, or is too late and leaves the future with it. The calls must get the items in order,
+so that the documented ledger, which skips a `seq` at or below its last, has all of them. With `--control` the cancel
+comes before the items do."""
 
 from cluster import QUEUE, Cluster, Verdict, options, run, say
 from services import execute
@@ -19,14 +20,15 @@ PROGRAMS = {
             java.util.concurrent.locks.LockSupport.parkNanos(2_000_000_000L);
         });
         var second = reader.takeAsync();
-        var third = reader.takeAsync().thenAccept(taken -> heard.add(taken.seq()));
+        var third = reader.takeAsync();
         if (args[0].equals("True")) second.cancel(false);
         for (int item = 1; item <= 3; item++) writer.put(Payload.json("" + item));
         Thread.sleep(500);
-        if (!second.cancel(false)) throw new IllegalStateException("it was done");
+        boolean cancelled = second.cancel(false);
         first.join();
-        third.join();
-        heard.add(reader.take().seq());
+        if (!cancelled) heard.add(second.getNow(null).seq());
+        heard.add(third.join().seq());
+        if (cancelled) heard.add(reader.take().seq());
         heard.forEach(System.out::println);""",
     "python": """
 import asyncio, sys, time, tidelock, tidelock.aio

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A Java future's handler that waits for `allOf` of later futures of its own session goes on, or gets an error. It
-does not hang. With --wait direct it joins the later future itself. `--deny` runs it on a JVM that denies
-`sun.misc.Unsafe`."""
+"""A Java future's handler that waits for `allOf` of later futures of its own session goes on. With `--wait` it joins the
+later future itself, or waits for a future of its own or a latch that the later one's handler ends. `--deny` runs it on
+a JVM that denies `sun.misc.Unsafe`."""
 
 from cluster import QUEUE, Cluster, Verdict, options, run
 from services import command, finish_or_none, hear, start
@@ -10,14 +10,21 @@ SERVICE = """
     PortReader reader = Tidelock.connect().reader("q/out", "customs");
     CompletableFuture<Void> handled = reader.takeAsync().thenAccept(first -> {
         CompletableFuture<Outcome> second = reader.takeAsync();
-        (args[0].equals("direct") ? second : CompletableFuture.allOf(second)).join();
+        var own = new CompletableFuture<Outcome>();
+        var latch = new Phaser(1);
+        switch (args[0]) {
+            case "direct" -> second.join();
+            case "own" -> { second.whenComplete((taken, error) -> own.complete(taken)); own.join(); }
+            case "latch" -> { second.thenRun(latch::arrive); latch.awaitAdvance(0); }
+            default -> CompletableFuture.allOf(second).join();
+        }
     });
     System.out.println("ready");
     System.out.println(handled.handle((result, error) -> error == null ? "handled" : error).join());"""
 
 
 def case() -> Verdict:
-    args = options(wait=("allOf", "direct"), deny=False)
+    args = options(wait=("allOf", "direct", "own", "latch"), deny=False)
     with Cluster(1) as c:
         c.deploy("q", QUEUE)
         java, *words = command(c, "java", SERVICE)
@@ -26,7 +33,8 @@ def case() -> Verdict:
         c.put("q/in", "w", 1, 1).check()
         c.put("q/in", "w", 2, 2).check()
         ending = finish_or_none(service, 10)
-    return bool(ending), f"the service ended: {ending.out.strip()}" if ending else "the service still hangs after 10 s"
+    said = ending.out.strip() if ending else "nothing within 10 s"
+    return said == "handled", f"the service said: {said}"
 
 
 run(case)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/clients.md: the futures in a combination that a Java handler waits for complete out of turn. It does not hang.
+"""docs/clients.md: a Java handler may wait for any future.
 
 The first take's handler waits for `allOf` of the second and third takes. The second's handler, to keep the order of
 the items, joins the first handler's stage. No wait is circular. With `--control` the first handler joins the two

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/clients.md: another session's future keeps its turn, "unless the handlers of the two wait for each other".
+"""docs/clients.md: a Java handler may wait for any future.
 
 A reader's handler waits for a stage that follows `allOf` of two puts. That stage runs in the writer's handler, and
 joins the reader's next take. Neither may hang. With `--control` the stage follows the second put itself.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/clients.md: "A handler may wait for ... a later future of its session, which then completes out of turn."
+"""docs/clients.md: a Java handler may wait for any future.
 
 A handler holds the service's lock, asks for three more items, and joins their futures. Each also has a short handler
 that takes the same lock. All must end. With `--control` those take another lock."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/clients.md: a handler may wait for "the futures in a combination", as from `allOf`, which complete out of turn.
+"""docs/clients.md: a Java handler may wait for any future.
 
 A service gives its callers each put as a read-only stage, with `minimalCompletionStage`. A handler then waits for
 `allOf` of two such puts of its own session. It must end. With `--control` the callers get a `copy` instead."""

@@ -1,5 +1,7 @@
 # Another future's Async stage ran a Java future's handler
 
+This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+
 **Found by** an independent model tester of [the relays for Java futures](joining-thread-runs-handler.md) (`faults/foreign_async_stage_runs_handler.py`). Release 0.2.0 has it too.
 
 **How it showed.** Each take had the documented ledger as its handler, and was also the argument of `thenCombineAsync` on a future of the application's. 34 to 36 of 600 items were acknowledged and never stored.

@@ -1,5 +1,7 @@
 # A future's handler hung on `allOf`
 
+This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+
 - **Found by** an independent model tester who tried to break [the first fix](future-waits-for-own-session.md): `faults/handler_waits_for_all_of.py`.
 - **Cause.** `allOf` and `thenCompose` make futures that the library does not own, so it did not hear of the wait.
 - **Failed attempt.** While answers queued, the library looked at whether their handler's thread was parked on a future. If so, it completed out of turn all that

@@ -1,5 +1,7 @@
 # A thread that joined a Java future ran its handler, beside the next one
 
+This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+
 **Found by** an independent model tester of the clients (`faults/joining_thread_runs_handler.py`). Release 0.2.0 has it too.
 
 **How it showed.** A reader attached the documented ledger to a batch of `takeAsync` futures, and joined them on its main thread. 24 to 58 of 400 items were acknowledged and never stored.

@@ -10,10 +10,10 @@ import java.util.concurrent.Executors;
 
 /** The border between the network threads and the application's. */
 final class Futures {
-    static final Executor POOL = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+    static final Executor POOL = new HandlerPool(Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setDaemon(true)
             .setNameFormat("tidelock-future-%d")
-            .build());
+            .build()));
 
     private Futures() {}
 

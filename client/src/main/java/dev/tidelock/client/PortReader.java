@@ -47,22 +47,7 @@ public final class PortReader extends PortSession {
         Call call = new Call(pending, timeout, true);
         call.claimsLater = true;
         start(call);
-        return completions.of(pending.outcome, new Completions.Fate() {
-            @Override
-            public boolean abandon() {
-                return session.abandon(call);
-            }
-
-            @Override
-            public void cancel() {
-                session.revoke(call);
-            }
-
-            @Override
-            public @Nullable Outcome hear(@Nullable Outcome outcome) {
-                return outcome instanceof Outcome.Completed ? session.claim(call) : outcome;
-            }
-        });
+        return CallerFuture.of(pending.outcome, () -> session.revoke(call), () -> session.claim(call));
     }
 
     /**

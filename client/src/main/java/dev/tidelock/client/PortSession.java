@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 /** What writers and readers have in common. Both are safe to use from any thread. */
 public abstract sealed class PortSession implements AutoCloseable permits PortWriter, PortReader {
     final Session session;
-    final Completions completions = new Completions();
 
     PortSession(Session session) {
         this.session = session;

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,24 +44,12 @@ public final class PortWriter extends PortSession {
 
     public CompletableFuture<Outcome> putAsync(Payload value, @Nullable Duration timeout) {
         Put put = start(value, timeout);
-        return completions.of(put.pending().outcome, new Completions.Fate() {
-            @Override
-            public boolean abandon() {
-                setAside(put);
-                return true;
-            }
-
-            @Override
-            public void cancel() {
-                setAside(put);
-            }
-
-            @Override
-            public @Nullable Outcome hear(@Nullable Outcome outcome) {
-                told(put, outcome);
-                return outcome;
-            }
-        });
+        CompletableFuture<Outcome> answer = put.pending().outcome;
+        BooleanSupplier giveUp = () -> {
+            setAside(put);
+            return true;
+        };
+        return CallerFuture.of(answer, giveUp, () -> await(put, answer));
     }
 
     /** The cheapest form. Returns the put's {@code seq}. From a callback, call it only while there is {@link #room}. */

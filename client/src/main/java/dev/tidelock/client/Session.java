@@ -189,10 +189,10 @@ final class Session implements Link.Listener {
         return takers.abandon(take);
     }
 
-    /** Like {@link #abandon}, but an item that is on its way goes to the next caller too. */
-    synchronized void revoke(Call take) {
-        takers.revoke(take);
+    /** Like {@link #abandon}, but an item that is on its way goes to the next caller too, if that keeps the order. */
+    synchronized boolean revoke(Call take) {
         flushIn(0);
+        return takers.revoke(take);
     }
 
     synchronized Outcome claim(Call take) {

@@ -1,5 +1,6 @@
 package dev.tidelock.client;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ final class Takers implements Answers.Listener {
     private final Set<Call> relying = new LinkedHashSet<>();
     /** The takes that have had no last word, each with the call that started it. */
     private final Map<Long, Call> takes = new LinkedHashMap<>();
-    /** Callers that were given an item and have yet to {@link #claim} it, in order. */
+    /** Callers that were given an item and may still give it back, in order. No later caller has heard one. */
     private final Set<Call> promised = new LinkedHashSet<>();
     /** Items that came while nobody waited. */
     private final NavigableMap<Long, Outcome.Completed> unclaimed = new TreeMap<>();
@@ -83,25 +84,36 @@ final class Takers implements Answers.Listener {
         return waiting.remove(call);
     }
 
-    /** Also takes back an item that is on its way to the caller, who must then not hear it. Later items move up. */
-    void revoke(Call call) {
-        if (!abandon(call) && call.word instanceof Outcome.Completed item) {
-            call.word = null;
-            Outcome.Completed spare = item;
-            for (Call later : promised) {
-                if (later.word instanceof Outcome.Completed newer && newer.seq() > spare.seq()) {
-                    later.word = spare;
-                    spare = newer;
-                }
-            }
-            promised.remove(call);
-            handOver(spare);
+    /**
+     * Also takes back an item that is on its way to the caller, who must then not hear it. Later items move up. Returns
+     * false if a later caller has heard its item, after which this one would come out of order.
+     */
+    boolean revoke(Call call) {
+        if (abandon(call) || !(call.word instanceof Outcome.Completed item)) {
+            return true;
         }
+        if (!promised.remove(call)) {
+            return false;
+        }
+        Outcome.Completed spare = item;
+        for (Call later : promised) {
+            if (later.word instanceof Outcome.Completed newer && newer.seq() > spare.seq()) {
+                later.word = spare;
+                spare = newer;
+            }
+        }
+        handOver(spare);
+        return true;
     }
 
-    /** The item that a caller hears, which is an earlier one than it was told if another caller was revoked since. */
+    /** Returns or throws a caller's last word. An item is an earlier one than it was told if another was revoked since. */
     Outcome claim(Call call) {
-        promised.remove(call);
+        for (Iterator<Call> earliest = promised.iterator(); promised.contains(call); earliest.remove()) {
+            earliest.next();
+        }
+        if (call.word instanceof News.Failure failure) {
+            throw failure.error();
+        }
         return (Outcome) Objects.requireNonNull(call.word);
     }
 
@@ -203,6 +215,8 @@ final class Takers implements Answers.Listener {
         call.word = word;
         if (call.claimsLater && word instanceof Outcome.Completed) {
             promised.add(call);
+        } else if (word instanceof Outcome.Completed && !promised.isEmpty()) {
+            promised.clear();
         }
         news.add(call.callback, word);
     }

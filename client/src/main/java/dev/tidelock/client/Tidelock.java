@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -121,7 +122,12 @@ public final class Tidelock implements AutoCloseable {
     private <T> CompletableFuture<T> openAsync(
             String port, SessionOptions options, boolean puts, Function<Session, T> wrap) {
         Session session = newSession(port, options, puts);
-        return Opening.of(session, session.open(sessions).thenApply(wrap));
+        CompletableFuture<Session> opened = session.open(sessions);
+        BooleanSupplier giveUp = () -> {
+            session.callOff();
+            return true;
+        };
+        return CallerFuture.of(opened, giveUp, () -> wrap.apply(Futures.awaitUninterruptibly(opened)));
     }
 
     private Session newSession(String port, SessionOptions options, boolean puts) {

@@ -10,13 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,22 +49,6 @@ class CallersTest extends ClientFixture {
         reader.subscribe(callback(heard::add));
 
         assertThat(itemsOf(heard.take(), heard.take(), heard.take())).isEqualTo(items(1, 4));
-    }
-
-    @Test
-    void aFutureThatIsCancelledBehindASlowHandlerGivesItsItemBack() throws InterruptedException {
-        CompletableFuture<Void> go = new CompletableFuture<>();
-        CompletableFuture<Void> slow = reader.takeAsync().thenRun(go::join);
-        CompletableFuture<Outcome> behind = reader.takeAsync();
-        reader.take(1, null, callback(heard::add));
-        assertAllComplete(putAll(writer, items(1, 4)));
-        assertThat(itemsOf(heard.take())).containsExactly(item(3));
-
-        assertThat(behind.cancel(true)).isTrue();
-
-        assertThat(itemsOf(reader.take())).containsExactly(item(2));
-        go.complete(null);
-        slow.join();
     }
 
     @Test
@@ -117,69 +100,6 @@ class CallersTest extends ClientFixture {
         assertThat(handled).succeedsWithin(30, TimeUnit.SECONDS).isEqualTo(5L);
     }
 
-    @Test
-    void onlyWhatAHandlerWaitsForGoesOutOfTurnAndThatInOrder() {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        CompletableFuture<Outcome> shutdown = new CompletableFuture<>();
-        List<CompletableFuture<?>> later = new ArrayList<>();
-        CompletableFuture<Void> first = reader.takeAsync().thenAccept(taken -> {
-            for (int count = 0; count < 4; count++) {
-                later.add(CompletableFuture.anyOf(reader.takeAsync(), shutdown)
-                        .thenAccept(outcome -> handled.add(((Outcome) outcome).seq())));
-            }
-            CompletableFuture.allOf(later.get(3), later.get(1)).join();
-            handled.add(taken.seq());
-        });
-
-        assertAllComplete(putAll(writer, items(1, 6)));
-
-        assertThat(first).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(later.get(2)).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(3L, 5L, 1L, 2L, 4L);
-    }
-
-    @Test
-    void aHandlerThatWaitsForSomethingElseKeepsItsTurn() {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        CompletableFuture<Boolean> ready = new CompletableFuture<>();
-        CompletableFuture<Boolean> elsewhere = ready.thenApply(same -> same);
-        CompletableFuture<Void> first = reader.takeAsync().thenAccept(taken -> {
-            elsewhere.join();
-            handled.add(taken.seq());
-        });
-        CompletableFuture<Outcome> second = reader.takeAsync();
-        CompletableFuture<Void> all = CompletableFuture.allOf(
-                first, second.thenAccept(taken -> handled.add(taken.seq())), ready.runAfterBoth(second, () -> {}));
-
-        assertAllComplete(putAll(writer, items(1, 3)));
-        ready.completeOnTimeout(true, 300, TimeUnit.MILLISECONDS).join();
-
-        assertThat(all).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(1L, 2L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void soDoesOneOfABatchThatAnotherHandlerWaitsFor(boolean sameSession) {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        PortReader batch = sameSession ? reader : connection.reader("queue/out", "batch");
-        CompletableFuture<Void> job = reader.takeAsync().thenRun(() -> {
-            CompletableFuture<Boolean> lookup = new CompletableFuture<>();
-            CompletableFuture<Void> slow = batch.takeAsync().thenRun(() -> {
-                lookup.completeOnTimeout(true, 300, TimeUnit.MILLISECONDS).join();
-                handled.add(1L);
-            });
-            CompletableFuture<Void> quick = batch.takeAsync().thenRun(() -> handled.add(2L));
-            var unused = putAll(writer, items(2, 4));
-            CompletableFuture.allOf(slow, quick).join();
-        });
-
-        assertAllComplete(putAll(writer, items(1, 2)));
-
-        assertThat(job).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(1L, 2L);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void theHandlersOfTwoSessionsMayWaitForEachOthersLaterFutures(boolean combined) {
@@ -217,124 +137,52 @@ class CallersTest extends ClientFixture {
     }
 
     @Test
-    void orForAStageThatFollowsACombination() {
-        PortReader other = connection.reader("queue/out", "other");
-        CompletableFuture<Thread> waiter = new CompletableFuture<>();
-        CompletableFuture<Void> outer = reader.takeAsync().thenRun(() -> {
-            CompletableFuture<Outcome> later = reader.takeAsync();
-            CompletableFuture<Outcome> first = other.takeAsync();
-            CompletableFuture<Void> inner =
-                    CompletableFuture.allOf(first, other.takeAsync()).thenRun(later::join);
-            waiter.complete(Thread.currentThread());
-            inner.join();
-        });
-        assertAllComplete(putAll(writer, items(1, 2)));
-        assertThat(waiter).succeedsWithin(30, TimeUnit.SECONDS);
-        while (!(LockSupport.getBlocker(waiter.join()) instanceof CompletableFuture.AsynchronousCompletionTask)) {
-            LockSupport.parkNanos(1_000_000);
+    void allHandlersOfASessionMayWaitForEachOtherInWaysThatNoFutureSees() {
+        int takes = 300;
+        Phaser allBegun = new Phaser(takes);
+        var handled = new CompletableFuture<?>[takes];
+        Arrays.setAll(handled, index -> reader.takeAsync().thenRun(allBegun::arriveAndAwaitAdvance));
+
+        assertAllComplete(putAll(writer, items(0, takes)));
+
+        assertThat(CompletableFuture.allOf(handled)).succeedsWithin(30, TimeUnit.SECONDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void takesThatAreGivenUpAsTheirItemsComeLoseNoneAndKeepTheOrder(boolean cancels) {
+        int count = 3_000;
+        assertAllComplete(putAll(writer, items(0, count + 8)));
+        List<Payload> got = new ArrayList<>();
+
+        while (got.size() < count) {
+            List<CompletableFuture<Outcome>> takes =
+                    Stream.generate(reader::takeAsync).limit(8).toList();
+            while (!takes.get(0).isDone()) {
+                Thread.onSpinWait();
+            }
+            CompletableFuture<Outcome> unwanted = takes.get(1 + got.size() % 6);
+            boolean gaveUp = cancels ? unwanted.cancel(true) : unwanted.completeExceptionally(new TimeoutException());
+            assertThat(unwanted).isDone();
+            takes.stream()
+                    .filter(take -> !(gaveUp && take.equals(unwanted)))
+                    .forEach(take -> got.addAll(itemsOf(take.join())));
         }
 
-        assertAllComplete(putAll(writer, items(2, 5)));
-
-        assertThat(outer).succeedsWithin(30, TimeUnit.SECONDS);
+        assertThat(got).isEqualTo(items(0, got.size()));
     }
 
     @Test
-    void aHandlerOutOfTurnMayWaitForTheOneThatWaitsForItsBatch() {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        CompletableFuture<Outcome> first = reader.takeAsync();
-        CompletableFuture<Outcome> second = reader.takeAsync();
-        CompletableFuture<Outcome> third = reader.takeAsync();
-        CompletableFuture<Void> fourth = reader.takeAsync().thenRun(() -> handled.add(4L));
-        CompletableFuture<Void> earlier = first.thenRun(() -> {
-            CompletableFuture.allOf(second, third).join();
-            handled.add(1L);
-        });
-        CompletableFuture<Void> later = second.thenRun(() -> {
-            earlier.join();
-            handled.add(2L);
-        });
+    void aFailurePassesDownALongChainOfAsyncStages() {
+        CompletableFuture<Outcome> take = reader.takeAsync();
+        CompletableFuture<Outcome> last = take;
+        for (int count = 0; count < 20_000; count++) {
+            last = last.thenApplyAsync(taken -> taken);
+        }
 
-        assertAllComplete(putAll(writer, items(1, 5)));
+        take.cancel(true);
 
-        assertThat(CompletableFuture.allOf(later, fourth)).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(1L, 2L, 4L);
-    }
-
-    @Test
-    void aFutureThatAnotherSessionsHandlerJoinsKeepsItsTurn() {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        PortReader other = connection.reader("queue/out", "other");
-        CompletableFuture<Void> slow = other.takeAsync().thenRun(() -> {
-            pause();
-            handled.add(1L);
-        });
-        CompletableFuture<Boolean> quick = other.takeAsync().thenApply(taken -> handled.add(2L));
-        CompletableFuture<Void> job = reader.takeAsync().thenRun(quick::join);
-
-        assertAllComplete(putAll(writer, items(1, 4)));
-
-        assertThat(CompletableFuture.allOf(slow, job)).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(1L, 2L);
-    }
-
-    @Test
-    void theNextTurnWaitsForAHandlerThatRanOutOfTurn() {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        CompletableFuture<Outcome> first = reader.takeAsync();
-        CompletableFuture<Outcome> second = reader.takeAsync();
-        CompletableFuture<Void> slow = second.thenRun(() -> {
-            pause();
-            handled.add(2L);
-        });
-        CompletableFuture<Void> third = reader.takeAsync().thenRun(() -> handled.add(3L));
-        var unused = first.thenRun(second::join);
-
-        assertAllComplete(putAll(writer, items(1, 4)));
-
-        assertThat(CompletableFuture.allOf(slow, third)).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(2L, 3L);
-    }
-
-    @Test
-    void aFutureThatAHandlerHasGivenUpOnKeepsItsTurn() {
-        List<Long> handled = new CopyOnWriteArrayList<>();
-        CompletableFuture<Outcome> first = reader.takeAsync();
-        CompletableFuture<Boolean> second = reader.takeAsync().thenApply(taken -> handled.add(2L));
-        CompletableFuture<Void> slow = first.thenRun(() -> {
-            assertThatThrownBy(() -> second.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
-            assertAllComplete(putAll(writer, items(2, 3)));
-            pause();
-            handled.add(1L);
-        });
-
-        assertAllComplete(putAll(writer, items(1, 2)));
-
-        assertThat(CompletableFuture.allOf(slow, second)).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(handled).containsExactly(1L, 2L);
-    }
-
-    /** Gives later handlers the time to overtake this one. */
-    private static void pause() {
-        new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, 300, TimeUnit.MILLISECONDS)
-                .join();
-    }
-
-    @Test
-    void laterItemsMoveUpWhenATakeIsCancelledThatHasItsItem() {
-        CompletableFuture<Boolean> free = new CompletableFuture<>();
-        CompletableFuture<Boolean> first = reader.takeAsync().thenApply(taken -> free.join());
-        CompletableFuture<Outcome> second = reader.takeAsync();
-        CompletableFuture<Outcome> third = reader.takeAsync();
-        assertAllComplete(putAll(writer, items(1, 5)));
-        assertThat(reader.take().seq()).isEqualTo(4);
-
-        assertThat(second.cancel(false)).isTrue();
-        free.complete(true);
-
-        assertThat(first).succeedsWithin(30, TimeUnit.SECONDS);
-        assertThat(List.of(third.join().seq(), reader.take().seq())).containsExactly(2L, 3L);
+        assertThat(last).isCompletedExceptionally();
     }
 
     @Test

@@ -264,7 +264,7 @@ class SessionTest extends ClientFixture {
     void norDoesOneThatHasOpenedOnItsWayToTheCaller() {
         Session opened = connection.writer("queue/in", SessionOptions.throwaway()).session;
 
-        Opening.of(opened, new CompletableFuture<>()).cancel(false);
+        opened.callOff();
         connection.close();
 
         assertThat(cluster.requests()).noneMatch(Request::getForget);

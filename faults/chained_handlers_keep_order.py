@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""docs/clients.md: a future's answer arrives "on a pool thread, in order", and a session's complete one at a time.
+"""docs/clients.md: handlers that are chained with `thenAcceptBoth` run one at a time, in order.
 
-A reader asks for a batch with `takeAsync`, and attaches the documented ledger to each future before any item is there.
-Its main thread then waits for the batch with `takes.forEach(CompletableFuture::join)`. The handlers must run in order,
-so the ledger must get every item. With `--control` the main thread joins the handlers' stages instead. With
-`--other sync` or `async` each future also has a short second handler, as for a metric. With `async`, the main
-thread joins only the ledger's stages."""
+A reader asks for a batch with `takeAsync`, and chains the documented ledger to each future before any item is there.
+Its main thread then joins the takes, and so may run handlers itself. The ledger must get every item. With `--other`
+each future also has a second handler, or is the argument of another future's stage. With `--unchained` the ledger is
+attached to each take alone, and is expected to skip items."""
 
 import time
 
@@ -19,6 +18,7 @@ SERVICE = """
     Thread main = Thread.currentThread();
     List<String> ledger = new ArrayList<>();
     long[] lastSeq = {0};
+    CompletableFuture<Void> ready = CompletableFuture.completedFuture(null), last = ready;
     var onMain = new java.util.concurrent.atomic.AtomicInteger();
     for (int batch = 0; batch < Integer.parseInt(args[2]) / 10; batch++) {
         List<CompletableFuture<?>> takes = new ArrayList<>();
@@ -26,7 +26,8 @@ SERVICE = """
         for (int i = 0; i < 10; i++) {
             CompletableFuture<Outcome> take = reader.takeAsync();
             takes.add(take);
-            handled.add(take.thenAccept(outcome -> {
+            var before = i == 0 || args[0].equals("True") ? ready : last;
+            handled.add(last = before.thenAcceptBoth(take, (none, outcome) -> {
                 Outcome.Completed taken = (Outcome.Completed) outcome;
                 onMain.addAndGet(Thread.currentThread() == main ? 1 : 0);
                 // A lookup, which takes longer for some items than for others.
@@ -41,12 +42,14 @@ SERVICE = """
             }));
             if (args[1].equals("async")) {
                 take.thenRunAsync(() -> {});
+            } else if (args[1].equals("foreign")) {
+                ready.runAfterBothAsync(take, () -> {});
             } else if (args[1].equals("sync")) {
                 handled.add(take.thenRun(() -> java.util.concurrent.locks.LockSupport.parkNanos(500_000)));
             }
         }
         System.out.println("asked");
-        (args[0].equals("True") || args[1].equals("async") ? handled : takes).forEach(CompletableFuture::join);
+        takes.forEach(CompletableFuture::join);
         handled.forEach(CompletableFuture::join);
     }
     cluster.close();
@@ -54,10 +57,10 @@ SERVICE = """
 
 
 def case() -> Verdict:
-    args = options(control=False, other=("none", "sync", "async"))
+    args = options(unchained=False, other=("none", "sync", "async", "foreign"))
     with Cluster(1) as c:
         c.deploy("q", QUEUE)
-        service = start(c, command(c, "java", SERVICE), args.control, args.other, ITEMS)
+        service = start(c, command(c, "java", SERVICE), args.unchained, args.other, ITEMS)
         for first in range(1, ITEMS, 10):
             hear(service)
             time.sleep(0.02)
