@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A Java future's handler that waits for `allOf` of later futures of its own session goes on. With `--wait` it joins the
-later future itself, or waits for a future of its own or a latch that the later one's handler ends. `--deny` runs it on
+"""A Java future's handler that waits for `allOf` of later futures of its own session goes on. With `--wait` it joins
+the later future, or waits for a future of its own or a latch that the later one's handler ends. `--deny` runs it on
 a JVM that denies `sun.misc.Unsafe`."""
 
 from cluster import QUEUE, Cluster, Verdict, options, run

@@ -47,7 +47,7 @@ class NarrowClients(ByHand):
     """Three servers that advertise 127.0.0.2, where each gRPC connection carries `mbit` each way. HTTP is direct."""
 
     def __init__(self, mbit: float) -> None:
-        super().__init__()
+        super().__init__(heap="256m")
         self.mbit = mbit
         self.connections = 0
         self.sent: list[int] = []

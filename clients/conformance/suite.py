@@ -54,14 +54,17 @@ class Case(unittest.TestCase):
         self.drivers = [self.cluster.connect(driver) for driver in _shared_drivers()]
 
     def connect_to_stand_in(self, driver: Driver, serve: Callable[..., Iterator[wire.Response]]) -> None:
-        """`serve` plays the server's side of each stream."""
+        self.cluster.connect(driver, cluster=f"127.0.0.1:{self.start_stand_in(serve)}", authority="", token="")
+
+    def start_stand_in(self, serve: Callable[..., Iterator[wire.Response]]) -> int:
+        """`serve` plays the server's side of each stream. Returns the port."""
         session = grpc.stream_stream_rpc_method_handler(serve, wire.Request.FromString, wire.Response.SerializeToString)
         ports = grpc.method_handlers_generic_handler("tidelock.v1.Ports", {"Session": session})
         server = grpc.server(ThreadPoolExecutor(), [ports])
-        port = server.add_insecure_port("127.0.0.1:0")
+        port: int = server.add_insecure_port("127.0.0.1:0")
         server.start()
         self.addCleanup(server.stop, None)
-        self.cluster.connect(driver, cluster=f"127.0.0.1:{port}", authority="", token="")
+        return port
 
     def rejects(self, pattern: str) -> Any:
         return self.assertRaisesRegex(Rejected, f"^{pattern}")

@@ -1,8 +1,9 @@
 import { randomInt } from "node:crypto";
-import { type Client, type StatusObject, status } from "@grpc/grpc-js";
+import { type StatusObject, status } from "@grpc/grpc-js";
 import { type Code, TidelockError } from "./errors.js";
 import { type Fed, Feed } from "./feed.js";
-import type { Call, Servers } from "./servers.js";
+import type { Call, Channel, Servers } from "./servers.js";
+import { Trouble } from "./trouble.js";
 import { type Open, type Opened, type Request, type Response, toError, toNumber } from "./wire.js";
 
 export const TICK_MS = 25;
@@ -14,9 +15,14 @@ const SUSPECT_TICKS = 400 / TICK_MS;
 /** A machine that lost power closed nothing. Once it is back, it resets the connection only if sent something. */
 const PING_AGAIN_TICKS = 1_000 / TICK_MS;
 const ABANDON_TICKS = 10_000 / TICK_MS;
-/** A partition may have left an old connection in TCP's back-off, so it has only this long to greet a new stream. */
+/** An old connection may be in TCP's back-off, or have a long queue, so it has only this long to greet a new stream. */
 const GREETING_TICKS = 1_000 / TICK_MS;
+/** A server holds an opening for up to a second. After that its answer may be waiting behind items. */
+const QUEUED_OPENING_TICKS = 2_000 / TICK_MS;
+/** How long the first part of a slow response may take. */
+const FIRST_BYTES_TICKS = 1_000 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
+const LONG_SEARCH_TICKS = 10_000 / TICK_MS;
 /** A link with this many outcomes in that time is busy. */
 const STANDBY_TICKS = 2_000 / TICK_MS;
 const BUSY_OUTCOMES = 200;
@@ -42,13 +48,42 @@ export interface Listener extends Fed {
 
 interface Stream {
   readonly address: string;
-  readonly channel: Client;
+  readonly channel: Channel;
   readonly call: Call;
   /** On an old connection, and not yet greeted. */
   unproven: boolean;
+  /** Since its last message. */
   quietTicks: number;
+  /** Those of them since anything arrived on its connection. */
+  stillTicks: number;
+  /** Whether things have gone on arriving there since it became quiet. */
+  behindTransfer: boolean;
+  /** As `serverOf` tells it, once it has opened. */
+  server: string;
+  /** Other addresses that have led to its server during this transfer. */
+  readonly aliases: Set<string>;
+  bytesRead: number;
   writes: number;
   dropped: boolean;
+}
+
+function countQuietTick(stream: Stream): void {
+  const before = stream.bytesRead;
+  stream.bytesRead = stream.channel.bytesRead();
+  stream.stillTicks = stream.bytesRead === before ? stream.stillTicks + 1 : 1;
+  stream.behindTransfer = stream.quietTicks >= PING_TICKS && (stream.behindTransfer || stream.bytesRead !== before);
+  stream.quietTicks++;
+}
+
+function needsNewConnection(stream: Stream, isOpen: boolean): boolean {
+  if (stream.unproven) return stream.quietTicks >= GREETING_TICKS;
+  if (!isOpen && stream.behindTransfer) return stream.quietTicks >= QUEUED_OPENING_TICKS;
+  return stream.stillTicks >= ABANDON_TICKS;
+}
+
+/** The other copies that a server names tell it from the rest, whatever its address. */
+function serverOf(opened: Opened): string {
+  return [...(opened.fallbacks ?? [])].sort().join();
 }
 
 /**
@@ -58,10 +93,14 @@ interface Stream {
  * it, which hold them through the election, and moves only when one of them opens as the leader. A busy link keeps
  * connections to those copies ready. Time is counted in ticks of the event loop, so a client that was itself held up
  * blames no server.
+ *
+ * A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
+ * arrives on its connection.
  */
 export class Link {
   readonly #servers: Servers;
   readonly #listener: Listener;
+  readonly #trouble: Trouble;
   readonly #streams = new Map<string, Stream>();
   /** Servers that were asked in this round of the search. Redirects that run in a circle stop at them. */
   readonly #asked = new Set<string>();
@@ -77,12 +116,12 @@ export class Link {
   #searchTicks = 0;
   #rounds = 0;
   #rejectedSince: number | undefined;
-  #trouble = "no server has answered";
 
   constructor(servers: Servers, open: Open, listener: Listener) {
     this.#servers = servers;
     this.#open = { ...open, protocol: PROTOCOL, reconnects: true, generation: open.resume ? randomInt(2, 2 ** 48) : 0 };
     this.#listener = listener;
+    this.#trouble = new Trouble(open.port ?? "");
   }
 
   isWritable(): boolean {
@@ -101,8 +140,9 @@ export class Link {
   /** Why an answer may be missing. */
   trouble(): string {
     const stream = this.#current;
-    if (stream === undefined) return this.#trouble;
-    return `${stream.address} ${stream.quietTicks < SUSPECT_TICKS ? "has not settled it" : "is silent"}`;
+    if (stream === undefined) return this.#trouble.words();
+    const silent = Math.min(stream.quietTicks, stream.stillTicks) >= SUSPECT_TICKS;
+    return this.#trouble.wordsOr(`${stream.address} ${silent ? "is silent" : "has not settled it"}`);
   }
 
   tick(expectsAnswers: boolean): void {
@@ -117,9 +157,10 @@ export class Link {
       this.#lostLeader ||= stream.address;
     }
     for (const other of this.#streams.values()) {
-      if (other !== stream) other.quietTicks++;
-      if (other.quietTicks >= (other.unproven ? GREETING_TICKS : ABANDON_TICKS)) this.#broke(other, "no answer");
+      if (other !== stream) countQuietTick(other);
+      if (needsNewConnection(other, other === stream)) this.#broke(other, "no answer");
     }
+    if (this.#searchTicks >= LONG_SEARCH_TICKS && this.#everOpened && !this.#current) this.#trouble.searchIsLong();
     const roundMs = this.#searchTicks < EAGER_SEARCH_TICKS ? 75 : 250;
     if (this.#searchTicks++ % (roundMs / TICK_MS) === 0) {
       this.#asked.clear();
@@ -160,6 +201,7 @@ export class Link {
     if (this.#stopped || this.#streams.has(address) || this.#asked.has(address) || !this.#servers.mayDial(address)) {
       return false;
     }
+    if (this.#current?.aliases.has(address) && this.#mayBeInTransfer()) return false;
     this.#asked.add(address);
     try {
       this.#openStream(address);
@@ -170,13 +212,23 @@ export class Link {
     return true;
   }
 
+  #mayBeInTransfer(): boolean {
+    const stream = this.#current;
+    return !!stream && (stream.behindTransfer || stream.channel.sendsLarge || stream.quietTicks < FIRST_BYTES_TICKS);
+  }
+
   #openStream(address: string): void {
-    const unproven = this.#everOpened && this.#servers.isConnected(address);
+    const unproven = this.#servers.isConnected(address);
     const stream: Stream = {
       address,
       unproven,
       ...this.#servers.call(address),
       quietTicks: 0,
+      stillTicks: 0,
+      behindTransfer: false,
+      server: "",
+      aliases: new Set(),
+      bytesRead: 0,
       writes: 0,
       dropped: false,
     };
@@ -222,7 +274,7 @@ export class Link {
   }
 
   #stayedQuiet(stream: Stream): void {
-    stream.quietTicks++;
+    countQuietTick(stream);
     if (stream.quietTicks === BRIEF_TICKS && this.#servers.isTroubled(stream.address)) {
       // Another session of this connection has already sat out the wait.
       this.send({ ping: true });
@@ -237,6 +289,13 @@ export class Link {
   #onMessage(stream: Stream, response: Response): void {
     if (stream.dropped) return;
     const opened = stream === this.#current ? undefined : response.opened;
+    if (opened && this.#mayBeInTransfer() && this.#current?.server === serverOf(opened)) {
+      // Moving to the same server under another address would only start the transfer again.
+      this.#current.aliases.add(stream.address);
+      stream.quietTicks = 0;
+      this.#drop(stream);
+      return;
+    }
     if (stream !== this.#current || stream.quietTicks >= SUSPECT_TICKS) {
       this.#servers.answered(stream.address);
       if (opened || stream === this.#current) this.#settleOn(stream);
@@ -244,6 +303,7 @@ export class Link {
     stream.quietTicks = 0;
     if (opened) {
       this.#everOpened = true;
+      stream.server = serverOf(opened);
       // Later streams go on in this generation, and are turned away once another session has opened the name.
       const isPutPort = opened.isPutPort ?? false;
       const cluster = opened.cluster ?? "";
@@ -253,6 +313,7 @@ export class Link {
     }
     if (stream === this.#current) {
       for (const run of response.completed) this.#outcomes += run.steps?.length ?? 0;
+      if (response.completed.length + response.notCompleted.length > 0) this.#trouble.operationAnswered();
       this.#listener.onResponse(response);
     }
     if (response.nextLeader && !stream.dropped) this.#servers.connectAhead(response.nextLeader);
@@ -270,6 +331,7 @@ export class Link {
     if (stream.dropped) return;
     const final = FINAL_STATUSES[code];
     if (final === undefined) {
+      if (stream === this.#current) this.#trouble.reset(stream.address, details);
       this.#broke(stream, details);
       this.askNext();
     } else {
@@ -282,6 +344,8 @@ export class Link {
       if (other !== stream) this.#drop(other);
     }
     this.#current = stream;
+    stream.aliases.clear();
+    this.#trouble.searchEnded();
     this.#lostLeader = "";
     this.#asked.clear();
     this.#searchTicks = 0;
@@ -300,15 +364,12 @@ export class Link {
     if (wasLeader && leader !== "") this.#lostLeader = "";
     this.#rejectedSince = undefined;
     this.#noteCopies(leader, fallbacks);
-    if (leader === "" && fallbacks.length === 0) {
-      this.#trouble = `${stream.address} cannot serve the port now; \`status\` may say why`;
-    } else if (leader === "") {
-      this.#trouble = "the port's shard has no leader";
-    } else if (this.#streams.has(leader)) {
+    this.#trouble.redirected(stream.address, leader, fallbacks);
+    if (this.#streams.has(leader)) {
       // Asking the others again is then of use only if that one does not last.
       this.#lostLeader = leader;
-    } else if (this.#ask(leader)) {
-      this.#trouble = `the port's leader, ${leader}, has not answered`;
+    } else if (leader !== "") {
+      this.#ask(leader);
     }
   }
 
@@ -326,7 +387,7 @@ export class Link {
   }
 
   #endUnlessPassing(address: string, error: TidelockError): void {
-    this.#trouble = `${address}: ${error.message}`;
+    this.#trouble.rejected(address, error.message);
     const renewable = error.code === "UNAUTHENTICATED" && typeof this.#servers.settings.token === "function";
     if ((error.code === "NOT_FOUND" || renewable) && this.#everOpened) {
       this.#rejectedSince ??= this.#searchTicks;
@@ -337,7 +398,7 @@ export class Link {
   }
 
   #broke(stream: Stream, cause: string): void {
-    this.#trouble = `${stream.address}: ${cause}`;
+    this.#trouble.broke(stream.address, cause);
     this.#drop(stream);
     this.#servers.broken(stream.address, stream.channel);
   }

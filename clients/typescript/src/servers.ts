@@ -14,6 +14,8 @@ import { decode, encode, type Request, type Response } from "./wire.js";
 
 const REDIAL_MS = 250;
 const STANDBY_REDIAL_MS = 10_000;
+/** A server learns of a request in frames of this size. */
+const FRAME_BYTES = 16 << 10;
 const CHANNEL_OPTIONS: ChannelOptions = {
   "grpc.max_receive_message_length": 256 << 20,
   "grpc.enable_retries": 0,
@@ -27,11 +29,20 @@ const CHANNEL_OPTIONS: ChannelOptions = {
 
 export type Call = ClientDuplexStream<Request, Response>;
 
+export interface Channel extends Client {
+  /** It also counts parts of a message, so that a slow transfer is not taken for silence. */
+  bytesRead(): number;
+  /** Whether its requests may take a while to draw a first word from the server. */
+  sendsLarge?: boolean;
+}
+
 /**
- * Closing a channel does not end a TLS handshake, and one with a paused server would keep the process running for good.
- * The hook is the one through which gRPC's own extensions add kinds of credentials.
+ * Returns a count of what the channel's socket has read. It also ends the TLS handshakes of a channel that is closed,
+ * since one with a paused server would keep the process running for good. The hook is the one through which gRPC's own
+ * extensions add kinds of credentials.
  */
-function endHandshakesOnClose(security: ChannelCredentials): void {
+function watchSockets(security: ChannelCredentials): () => number {
+  let latest: Socket | undefined;
   const createConnector = security._createSecureConnector.bind(security);
   security._createSecureConnector = (...settings) => {
     const connector = createConnector(...settings);
@@ -40,6 +51,7 @@ function endHandshakesOnClose(security: ChannelCredentials): void {
     return {
       connect(socket) {
         if (closed) return Promise.reject(new Error("the channel is closed"));
+        latest = socket;
         handshakes.add(socket);
         return connector.connect(socket).finally(() => handshakes.delete(socket));
       },
@@ -52,26 +64,30 @@ function endHandshakesOnClose(security: ChannelCredentials): void {
       getCallCredentials: () => connector.getCallCredentials(),
     };
   };
+  return () => latest?.bytesRead ?? 0;
 }
 
-function dial(address: string, authorityPem: Buffer | undefined): Client {
-  const target = `dns:${address}`;
-  if (authorityPem === undefined) return new Client(target, credentials.createInsecure(), CHANNEL_OPTIONS);
+function newChannel(address: string, security: ChannelCredentials, options: ChannelOptions): Channel {
+  const bytesRead = watchSockets(security);
+  return Object.assign(new Client(`dns:${address}`, security, { ...CHANNEL_OPTIONS, ...options }), { bytesRead });
+}
+
+function dial(address: string, authorityPem: Buffer | undefined): Channel {
+  if (authorityPem === undefined) return newChannel(address, credentials.createInsecure(), {});
   // gRPC would send an IP address as the TLS server name, which Node deprecates. A stand-in goes there instead, and
   // the certificate is still checked against the host that was dialled.
   const host = hostOf(address);
   const security = credentials.createSsl(authorityPem, null, null, {
     checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
   });
-  endHandshakesOnClose(security);
   const standIn = isIP(host) ? { "grpc.ssl_target_name_override": "tidelock.invalid" } : {};
-  return new Client(target, security, { ...CHANNEL_OPTIONS, ...standIn });
+  return newChannel(address, security, standIn);
 }
 
 /** The servers that one connection knows of, its channels to them, and which of them have been failing. */
 export class Servers {
   readonly #known: Set<string>;
-  readonly #channels = new Map<string, Client>();
+  readonly #channels = new Map<string, Channel>();
   readonly #troubledAtMs = new Map<string, number>();
 
   constructor(readonly settings: ClusterSettings) {
@@ -107,16 +123,21 @@ export class Servers {
     this.#troubledAtMs.set(address, performance.now());
   }
 
-  call(address: string): { channel: Client; call: Call } {
+  call(address: string): { channel: Channel; call: Call } {
     const token = this.settings.tokenFor(address);
     const channel = this.#channel(address);
     const headers = new Metadata();
     if (token) headers.set("authorization", `Bearer ${token}`);
-    return { channel, call: channel.makeBidiStreamRequest("/tidelock.v1.Ports/Session", encode, decode, headers) };
+    const write = (request: Request): Buffer => {
+      const encoded = encode(request);
+      channel.sendsLarge ||= encoded.length >= FRAME_BYTES;
+      return encoded;
+    };
+    return { channel, call: channel.makeBidiStreamRequest("/tidelock.v1.Ports/Session", write, decode, headers) };
   }
 
   /** The next stream dials afresh, and so escapes gRPC's back-off. The channel's other streams may run on. */
-  broken(address: string, channel: Client): void {
+  broken(address: string, channel: Channel): void {
     if (this.#channels.get(address) === channel) {
       this.#channels.delete(address);
       channel.close();
@@ -146,7 +167,7 @@ export class Servers {
     }
   }
 
-  #channel(address: string): Client {
+  #channel(address: string): Channel {
     let channel = this.#channels.get(address);
     if (channel === undefined) {
       channel = dial(address, this.settings.authorityPem);

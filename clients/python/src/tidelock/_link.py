@@ -3,6 +3,9 @@
 A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside it,
 which hold them through the election, and moves only when one of them opens as the leader. A busy link keeps connections
 to those copies ready. Time is counted in ticks of the loop, so a client that was itself held up blames no server.
+
+A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
+arrives on its connection.
 """
 
 import secrets
@@ -13,19 +16,22 @@ from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code, TidelockError, from_wire
 from tidelock._feed import Feed, Reader
 from tidelock._servers import Servers
-from tidelock._stream import Stream
+from tidelock._stream import PING_TICKS, Stream
 from tidelock._ticker import ticks
+from tidelock._trouble import Trouble
 
 _PROTOCOL = 1
 _BRIEF_TICKS = ticks(0.05)
-_PING_TICKS = ticks(0.2)
 _SUSPECT_TICKS = ticks(0.4)
 # A machine that lost power closed nothing. Once it is back, it resets the connection only if sent something.
 _PING_AGAIN_TICKS = ticks(1)
 _ABANDON_TICKS = ticks(10)
-# A partition may have left an old connection in TCP's back-off, so it has only this long to greet a new stream.
+# An old connection may be in TCP's back-off, or have a long queue, so it has only this long to greet a new stream.
 _GREETING_TICKS = ticks(1)
+# A server holds an opening for up to a second. After that its answer may be waiting behind items.
+_QUEUED_OPENING_TICKS = ticks(2)
 _EAGER_SEARCH_TICKS = ticks(2)
+_LONG_SEARCH_TICKS = ticks(10)
 # A link with this many outcomes in that time is busy.
 _STANDBY_TICKS = ticks(2)
 _BUSY_OUTCOMES = 200
@@ -47,6 +53,14 @@ class Listener(Reader, Protocol):
 
     def end(self, error: TidelockError) -> None:
         """The link cannot go on."""
+
+
+def _needs_new_connection(stream: Stream, is_open: bool) -> bool:
+    if stream.unproven:
+        return stream.quiet_ticks >= _GREETING_TICKS
+    if not is_open and stream.may_be_behind_transfer():
+        return stream.quiet_ticks >= _QUEUED_OPENING_TICKS
+    return stream.still_ticks >= _ABANDON_TICKS and not stream.channel.brings_items
 
 
 class Link:
@@ -71,7 +85,7 @@ class Link:
         self._search_ticks = 0
         self._rounds = 0
         self._rejected_since: int | None = None
-        self._trouble = "no server has answered"
+        self._trouble = Trouble(opening.port)
 
     def wake(self) -> None:
         """Has the stream ask for requests as soon as it can carry them."""
@@ -82,21 +96,22 @@ class Link:
         """Why an answer may be missing."""
         stream = self._current
         if stream is None:
-            return self._trouble
-        return f"{stream.address} {'has not settled it' if stream.quiet_ticks < _SUSPECT_TICKS else 'is silent'}"
+            return self._trouble.words()
+        silent = min(stream.quiet_ticks, stream.still_ticks) >= _SUSPECT_TICKS
+        return self._trouble.words_or(f"{stream.address} {'is silent' if silent else 'has not settled it'}")
 
     def is_calm(self) -> bool:
         """Whether ticks that expect no answers would do nothing."""
         if self._feed is not None and self._feed.has_news():
             return False
-        return self._current is not None and self._current.quiet_ticks < _PING_TICKS
+        return self._current is not None and self._current.quiet_ticks < PING_TICKS
 
     def tick(self, expects_answers: bool) -> None:
         if self._feed is not None:
             self._feed.tick()
         stream = self._current
         if stream is not None:
-            if expects_answers or stream.quiet_ticks >= _PING_TICKS:
+            if expects_answers or stream.quiet_ticks >= PING_TICKS:
                 self._stayed_quiet(stream)
             if stream.quiet_ticks < _SUSPECT_TICKS:
                 self._stand_by_if_busy(stream)
@@ -104,13 +119,15 @@ class Link:
             self._opening.lost_leader = self._opening.lost_leader or stream.address
         for other in list(self._streams.values()):
             if other is not stream:
-                other.quiet_ticks += 1
-            if other.quiet_ticks >= (_GREETING_TICKS if self._ever_opened and other.unproven else _ABANDON_TICKS):
+                other.stayed_quiet()
+            if _needs_new_connection(other, other is stream):
                 self._broke(other, "no answer")
         if self._search_ticks % ticks(0.075 if self._search_ticks < _EAGER_SEARCH_TICKS else 0.25) == 0:
             self._asked.clear()
             self.ask_next()
         self._search_ticks += 1
+        if self._search_ticks >= _LONG_SEARCH_TICKS and self._ever_opened and self._current is None:
+            self._trouble.search_is_long()
 
     def stop(self) -> None:
         self._stopped = True
@@ -139,23 +156,20 @@ class Link:
         if stream.dropped:
             return
         opened = stream is not self._current and response.HasField("opened")
+        if opened and self._current is not None and self._current.is_better_than(response.opened):
+            self._current.aliases.add(stream.address)
+            stream.quiet_ticks = 0
+            self._drop(stream)
+            return
         if stream is not self._current or stream.quiet_ticks >= _SUSPECT_TICKS:
             self._servers.answered(stream.address)
             if opened or stream is self._current:
                 self._settle_on(stream)
         stream.quiet_ticks = 0
         if opened:
-            self._ever_opened = True
-            # Later streams go on in this generation, and are turned away once another session has opened the name.
-            self._opening.resume = False
-            self._opening.generation = response.opened.generation
-            self._opening.cluster = response.opened.cluster
-            self._opening.is_put_port = response.opened.is_put_port
-            self._note_copies(stream.address, response.opened.fallbacks)
-            self._listener.on_opened(response.opened)
+            self._on_opened(stream, response.opened)
         if stream is self._current:
-            self._outcomes += sum(len(run.steps) for run in response.completed)
-            self._listener.on_response(response)
+            self._on_answers(response)
         if response.next_leader and not stream.dropped:
             self._servers.connect_ahead(response.next_leader)
         if response.HasField("feed") and stream is self._current:
@@ -171,10 +185,30 @@ class Link:
         if stream.dropped:
             return
         if final is None:
+            if stream is self._current:
+                self._trouble.reset(stream.address, cause)
             self._broke(stream, cause)
             self.ask_next()
         else:
             self._rejected(stream, TidelockError(final, cause))
+
+    def _on_opened(self, stream: Stream, opened: wire.Opened) -> None:
+        self._ever_opened = True
+        stream.fallbacks = set(opened.fallbacks)
+        stream.channel.brings_items |= not opened.is_put_port
+        # Later streams go on in this generation, and are turned away once another session has opened the name.
+        self._opening.resume = False
+        self._opening.generation = opened.generation
+        self._opening.cluster = opened.cluster
+        self._opening.is_put_port = opened.is_put_port
+        self._note_copies(stream.address, opened.fallbacks)
+        self._listener.on_opened(opened)
+
+    def _on_answers(self, response: wire.Response) -> None:
+        self._outcomes += sum(len(run.steps) for run in response.completed)
+        if response.completed or response.not_completed:
+            self._trouble.operation_answered()
+        self._listener.on_response(response)
 
     def _switch_feed(self, offer: wire.Feed) -> None:
         if self._feed is not None:
@@ -194,12 +228,12 @@ class Link:
         self._outcomes = 0
 
     def _stayed_quiet(self, stream: Stream) -> None:
-        stream.quiet_ticks += 1
+        stream.stayed_quiet()
         if stream.quiet_ticks == _BRIEF_TICKS and self._servers.is_troubled(stream.address):
             # Another session of this connection has already sat out the wait.
             stream.ping()
             stream.quiet_ticks = _SUSPECT_TICKS
-        elif stream.quiet_ticks == _PING_TICKS or stream.quiet_ticks % _PING_AGAIN_TICKS == 0:
+        elif stream.quiet_ticks == PING_TICKS or stream.quiet_ticks % _PING_AGAIN_TICKS == 0:
             stream.ping()
         elif stream.quiet_ticks == _SUSPECT_TICKS:
             self._servers.silent(stream.address)
@@ -209,6 +243,8 @@ class Link:
 
     def _ask(self, address: str) -> bool:
         if self._stopped or address in self._streams or address in self._asked or not self._servers.may_dial(address):
+            return False
+        if self._current is not None and address in self._current.aliases and self._current.may_be_in_transfer():
             return False
         self._asked.add(address)
         try:
@@ -220,6 +256,8 @@ class Link:
     def _settle_on(self, stream: Stream) -> None:
         self._drop_all_but(stream)
         self._current = stream
+        stream.aliases.clear()
+        self._trouble.search_ended()
         self._opening.lost_leader = ""
         self._asked.clear()
         self._search_ticks = 0
@@ -238,15 +276,12 @@ class Link:
             self._opening.lost_leader = ""
         self._rejected_since = None
         self._note_copies(redirect.leader, redirect.fallbacks)
-        if not redirect.leader and not redirect.fallbacks:
-            self._trouble = f"{stream.address} cannot serve the port now; `status` may say why"
-        elif not redirect.leader:
-            self._trouble = "the port's shard has no leader"
-        elif redirect.leader in self._streams:
+        self._trouble.redirected(stream.address, redirect)
+        if redirect.leader in self._streams:
             # Asking the others again is then of use only if that one does not last.
             self._opening.lost_leader = redirect.leader
-        elif self._ask(redirect.leader):
-            self._trouble = f"the port's leader, {redirect.leader}, has not answered"
+        elif redirect.leader:
+            self._ask(redirect.leader)
 
     def _open_after(self, stream: Stream, generation: int) -> None:
         """Shows that this opening is newer than the name's generation, which a late copy of it could not."""
@@ -260,7 +295,7 @@ class Link:
         self._end_unless_passing(stream.address, error)
 
     def _end_unless_passing(self, address: str, error: TidelockError) -> None:
-        self._trouble = f"{address}: {error}"
+        self._trouble.rejected(address, str(error))
         renewable = error.code is Code.UNAUTHENTICATED and callable(self._servers.options.token)
         if (error.code is Code.NOT_FOUND or renewable) and self._ever_opened:
             if self._rejected_since is None:
@@ -271,7 +306,7 @@ class Link:
             self._listener.end(error)
 
     def _broke(self, stream: Stream, cause: str) -> None:
-        self._trouble = f"{stream.address}: {cause}"
+        self._trouble.broke(stream.address, cause)
         self._servers.broken(stream.channel)
         self._drop(stream)
 

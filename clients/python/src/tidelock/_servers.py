@@ -13,6 +13,8 @@ from tidelock._ticker import Ticker
 
 _REDIAL_SECONDS = 0.25
 _STANDBY_REDIAL_SECONDS = 10
+# A server learns of a request in frames of this size.
+_FRAME_BYTES = 16 << 10
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", 256 << 20),
     ("grpc.enable_retries", 0),
@@ -23,6 +25,13 @@ _CHANNEL_OPTIONS = (
     # A fixed window turns off the pings with which gRPC would size it.
     ("grpc.http2.bdp_probe", 0),
     ("grpc.http2.lookahead_bytes", 8 << 20),
+    # gRPC closes a connection on which no byte has come for the sum of these. See `Channel.brings_items`.
+    ("grpc.keepalive_time_ms", 5_000),
+    ("grpc.keepalive_timeout_ms", 5_000),
+    # Later versions of gRPC go by this timeout instead.
+    ("grpc.http2.ping_timeout_ms", 5_000),
+    # Otherwise an idle connection's ping would be held back, and then wait behind the next large put.
+    ("grpc.http2.max_pings_without_data", 0),
 )
 
 
@@ -36,9 +45,17 @@ class Channel:
             self.grpc = grpc.aio.secure_channel(target, credentials, _CHANNEL_OPTIONS)
         self.address = address
         self.streams = 0
-        self._session = self.grpc.stream_stream(
-            "/tidelock.v1.Ports/Session", wire.Request.SerializeToString, wire.Response.FromString
-        )
+        self.responses = 0
+        # An item may take long to arrive, and only gRPC sees parts of a message. Its keepalive judges such a channel.
+        self.brings_items = False
+        # Whether its requests may take a while to draw a first word from the server.
+        self.sends_large = False
+        self._session = self.grpc.stream_stream("/tidelock.v1.Ports/Session", self._encode, wire.Response.FromString)
+
+    def _encode(self, request: wire.Request) -> bytes:
+        encoded: bytes = request.SerializeToString()
+        self.sends_large |= len(encoded) >= _FRAME_BYTES
+        return encoded
 
     def call(self, token: str) -> Any:
         self.streams += 1

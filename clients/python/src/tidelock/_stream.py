@@ -8,6 +8,11 @@ import grpc
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code
 from tidelock._servers import Servers
+from tidelock._ticker import ticks
+
+PING_TICKS = ticks(0.2)
+# How long the first part of a slow response may take.
+_FIRST_BYTES_TICKS = ticks(1)
 
 _FINAL_STATUSES = {
     grpc.StatusCode.UNAUTHENTICATED: Code.UNAUTHENTICATED,
@@ -32,16 +37,41 @@ class Stream:
         token = servers.options.token_for(address)
         self.address = address
         self.channel = servers.channel(address)
-        self.quiet_ticks = 0
+        self.channel.brings_items |= opening.HasField("feed")
+        # Since its last message, and those of them since any on its connection.
+        self.quiet_ticks = self.still_ticks = 0
         # On an old connection, and not yet greeted.
         self.unproven = self.channel.grpc.get_state() is grpc.ChannelConnectivity.READY
         self.dropped = False
+        # The other copies, as its server named them. They tell one server from another, whatever its address.
+        self.fallbacks: set[str] = set()
+        # Other addresses that have led to its server during this transfer.
+        self.aliases: set[str] = set()
+        # Whether things have gone on arriving on its connection since it became quiet.
+        self._behind_transfer = False
         self.wake = asyncio.Event()
         self._owner = owner
         self._ping_wanted = False
+        self._responses = 0
         self._call = self.channel.call(token)
         servers.spawn(self._read())
         self._writing = servers.spawn(self._write(wire.Request(open=opening)))
+
+    def stayed_quiet(self) -> None:
+        moved, self._responses = self._responses != self.channel.responses, self.channel.responses
+        self.still_ticks = 1 if moved else self.still_ticks + 1
+        self._behind_transfer = self.quiet_ticks >= PING_TICKS and (self._behind_transfer or moved)
+        self.quiet_ticks += 1
+
+    def may_be_behind_transfer(self) -> bool:
+        return self._behind_transfer or self.channel.brings_items
+
+    def may_be_in_transfer(self) -> bool:
+        return self.may_be_behind_transfer() or self.channel.sends_large or self.quiet_ticks < _FIRST_BYTES_TICKS
+
+    def is_better_than(self, other: wire.Opened) -> bool:
+        """Moving to the same server under another address would only start a transfer again."""
+        return self.may_be_in_transfer() and self.fallbacks == set(other.fallbacks)
 
     def ping(self) -> None:
         self._ping_wanted = True
@@ -74,6 +104,7 @@ class Stream:
             await self._call.initial_metadata()
             self.unproven = False
             while (response := await self._call.read()) is not grpc.aio.EOF and not self.dropped:
+                self.channel.responses += 1
                 self._owner.on_message(self, response)
             self._owner.on_close(self, None, "the server ended the stream")
         except grpc.aio.AioRpcError as error:

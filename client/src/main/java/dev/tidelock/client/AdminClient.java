@@ -147,8 +147,11 @@ public final class AdminClient {
             Metadata trailers)
             throws InterruptedException {
         BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-        ClientCall<T, AdminReply> call = start(server.channel(), method, request, events, trailers);
+        Traffic traffic = new Traffic();
+        ClientCall<T, AdminReply> call =
+                start(server.channel(), method, traffic.callOptions(), request, events, trailers);
         while (true) {
+            long arrivals = traffic.arrivals();
             Object event = events.poll(PULSE_NANOS, TimeUnit.NANOSECONDS);
             if (event instanceof Status status) {
                 return status;
@@ -157,6 +160,9 @@ public final class AdminClient {
                     return Status.OK;
                 }
                 call.request(1);
+            } else if (traffic.arrivals() != arrivals) {
+                // The server's ping waits behind this slow reply, and it would close a connection that says nothing.
+                var unused = callNothing(server);
             } else if (!isAlive(server) && events.isEmpty()) {
                 return Status.UNAVAILABLE.withDescription(server.address() + " is silent");
             }
@@ -166,6 +172,7 @@ public final class AdminClient {
     private static <T> ClientCall<T, AdminReply> start(
             ManagedChannel channel,
             MethodDescriptor<T, AdminReply> method,
+            CallOptions options,
             T request,
             BlockingQueue<Object> events,
             Metadata trailers) {
@@ -173,7 +180,7 @@ public final class AdminClient {
         Context callers = Context.ROOT.attach();
         ClientCall<T, AdminReply> call;
         try {
-            call = channel.newCall(method, CallOptions.DEFAULT);
+            call = channel.newCall(method, options);
         } finally {
             Context.ROOT.detach(callers);
         }
@@ -243,11 +250,22 @@ public final class AdminClient {
 
     /** gRPC tells why a channel has failed only to a call, which it fails at once. */
     private static String causeOfFailure(Dialled failed) throws InterruptedException {
-        BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-        start(failed.channel(), AdminGrpc.getCallMethod(), AdminRequest.getDefaultInstance(), events, new Metadata());
-        return events.poll(RETRY_MILLIS, TimeUnit.MILLISECONDS) instanceof Status status
+        return callNothing(failed).poll(RETRY_MILLIS, TimeUnit.MILLISECONDS) instanceof Status status
                 ? TidelockException.describe(status)
                 : failed.address() + " cannot be reached";
+    }
+
+    /** Starts a call that names no method, and returns its events. */
+    private static BlockingQueue<Object> callNothing(Dialled server) {
+        BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        start(
+                server.channel(),
+                AdminGrpc.getCallMethod(),
+                CallOptions.DEFAULT,
+                AdminRequest.getDefaultInstance(),
+                events,
+                new Metadata());
+        return events;
     }
 
     private Dialled connect(String address) {

@@ -5,7 +5,6 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -35,7 +34,8 @@ final class FeedStream extends ClientCall.Listener<Response> {
         this.onLost = onLost;
         address = open.getFeed().getServer();
         channel = servers.channel(address);
-        call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
+        call = channel.newCall(
+                PortsGrpc.getSessionMethod(), servers.traffic(channel).callOptions());
         call.start(this, new Metadata());
         call.request(Integer.MAX_VALUE);
         call.sendMessage(Request.newBuilder().setOpen(open).build());

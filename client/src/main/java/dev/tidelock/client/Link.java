@@ -9,7 +9,6 @@ import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -32,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A quiet stream is pinged. If it stays quiet it is not given up: the link opens streams to the other copies beside
  * it, which hold them through the election, and moves only when one of them opens as the leader. So suspecting a busy
  * server costs a few small messages, and nothing is repeated. A busy link keeps connections to those copies ready.
+ *
+ * <p>A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
+ * arrives on its connection.
  */
 final class Link {
     /** The session above the link. */
@@ -59,11 +61,18 @@ final class Link {
     private static final int ABANDON_TICKS = Loop.ticks(10_000);
 
     private static final int EAGER_SEARCH_TICKS = Loop.ticks(2_000);
+    private static final int LONG_SEARCH_TICKS = Loop.ticks(10_000);
     /** How often it tries a server that has failed, while others have yet to answer. */
     private static final int RETRY_TICKS = Loop.ticks(600);
 
     /** How long a new connection is waited for, before another is made. */
     private static final int DIAL_TICKS = Loop.ticks(1_000);
+
+    /** A server holds an opening for up to a second. After that its answer may be waiting behind items. */
+    private static final int QUEUED_OPENING_TICKS = Loop.ticks(2_000);
+
+    /** How long the first part of a slow response may take. */
+    private static final int FIRST_BYTES_TICKS = Loop.ticks(1_000);
 
     private static final int STANDBY_TICKS = Loop.ticks(2_000);
     /** With this many outcomes in that time, it stands by. The load so bounds such connections, whatever the clients. */
@@ -81,6 +90,7 @@ final class Link {
 
     private final Servers servers;
     private final Listener listener;
+    private final Trouble trouble;
     private final Map<String, Stream> attempts = new HashMap<>();
     /** Servers that were asked since the last round of the search. Redirects that run in a circle stop at them. */
     private final Set<String> asked = new HashSet<>();
@@ -99,7 +109,6 @@ final class Link {
     private int strays;
     private int strayAtTick = FIRST_STRAY_TICKS;
     private int rejectedSinceTick = -1;
-    private String trouble = "no server has answered";
 
     Link(Servers servers, Open open, Listener listener) {
         this.servers = servers;
@@ -112,6 +121,7 @@ final class Link {
                 .setGeneration(open.getResume() ? GENERATIONS.nextLong(2, Long.MAX_VALUE) : open.getGeneration())
                 .build();
         this.listener = listener;
+        trouble = new Trouble(open.getPort());
     }
 
     void start() {
@@ -131,9 +141,10 @@ final class Link {
     /** Why an answer may be missing. */
     String trouble() {
         if (current == null) {
-            return trouble;
+            return trouble.words();
         }
-        return current.address + (current.quietTicks < SUSPECT_TICKS ? " has not settled it" : " is silent");
+        boolean silent = current.quietTicks >= SUSPECT_TICKS && current.stillTicks >= SUSPECT_TICKS;
+        return trouble.wordsOr(current.address + (silent ? " is silent" : " has not settled it"));
     }
 
     void tick(boolean expectsAnswers) {
@@ -142,7 +153,7 @@ final class Link {
         }
         Stream stream = current;
         if (stream != null && (expectsAnswers || stream.quietTicks >= PING_TICKS)) {
-            stream.quietTicks++;
+            stream.stayedQuiet();
             if (stream.quietTicks == BRIEF_TICKS && servers.isTroubled(stream.address)) {
                 // Another session of this connection has already sat out the wait.
                 send(PING);
@@ -164,9 +175,9 @@ final class Link {
         }
         for (Stream other : streams()) {
             if (other != stream) {
-                other.quietTicks++;
+                other.stayedQuiet();
             }
-            if (other.quietTicks >= (other.unproven ? DIAL_TICKS : ABANDON_TICKS)) {
+            if (other.needsNewConnection()) {
                 other.broke("no answer");
             }
         }
@@ -176,7 +187,9 @@ final class Link {
             asked.clear();
             askNext(searchTicks % RETRY_TICKS == 0 || searchTicks >= EAGER_SEARCH_TICKS);
         }
-        searchTicks++;
+        if (++searchTicks >= LONG_SEARCH_TICKS && everOpened && current == null) {
+            trouble.searchIsLong();
+        }
     }
 
     private void standByIfBusy(Stream stream) {
@@ -276,7 +289,9 @@ final class Link {
     private boolean ask(String address) {
         if (stopped
                 || attempts.containsKey(address)
-                || (current != null && current.address.equals(address))
+                || (current != null
+                        && (current.address.equals(address)
+                                || (current.aliases.contains(address) && current.mayBeInTransfer())))
                 || !servers.mayDial(address, System.nanoTime())
                 || !asked.add(address)) {
             return false;
@@ -288,6 +303,7 @@ final class Link {
     private void endSearch() {
         List.copyOf(attempts.values()).forEach(Stream::drop);
         asked.clear();
+        trouble.searchEnded();
         lostLeader = "";
         searchTicks = 0;
         strays = 0;
@@ -315,9 +331,22 @@ final class Link {
         final String address;
         final ManagedChannel channel;
         final ClientCall<Request, Response> call;
+        final Traffic traffic;
+        /** Since its last message. */
         int quietTicks;
+        /** Those of them since anything arrived on its connection. */
+        int stillTicks;
+
+        /** Whether things have gone on arriving there since it became quiet. */
+        boolean behindTransfer;
+        /** The other copies, as its server named them. They tell one server from another, whatever its address. */
+        Set<String> fallbacks = Set.of();
+        /** Other addresses that have led to its server during this transfer. */
+        final Set<String> aliases = new HashSet<>(0);
+
+        long arrivals;
         boolean accepted;
-        /** On an old connection, and not yet greeted. A partition may have left that socket in TCP's back-off. */
+        /** On an old connection, and not yet greeted. That socket may be in TCP's back-off, or have a long queue. */
         boolean unproven;
 
         boolean dropped;
@@ -327,13 +356,37 @@ final class Link {
             this.address = address;
             channel = servers.channel(address);
             accepted = channel.getState(false) == ConnectivityState.READY;
-            unproven = accepted && everOpened;
-            call = channel.newCall(PortsGrpc.getSessionMethod(), CallOptions.DEFAULT);
+            unproven = accepted;
+            traffic = servers.traffic(channel);
+            call = channel.newCall(PortsGrpc.getSessionMethod(), traffic.callOptions());
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
             call.sendMessage(Request.newBuilder()
                     .setOpen(open.toBuilder().setLostLeader(lostLeader))
                     .build());
+        }
+
+        void stayedQuiet() {
+            long before = arrivals;
+            arrivals = traffic.arrivals();
+            stillTicks = arrivals == before ? stillTicks + 1 : 1;
+            behindTransfer = quietTicks >= PING_TICKS && (behindTransfer || arrivals != before);
+            quietTicks++;
+        }
+
+        boolean needsNewConnection() {
+            return (unproven && quietTicks >= DIAL_TICKS)
+                    || (current != this && behindTransfer && quietTicks >= QUEUED_OPENING_TICKS)
+                    || stillTicks >= ABANDON_TICKS;
+        }
+
+        boolean mayBeInTransfer() {
+            return behindTransfer || traffic.sendsLarge() || quietTicks < FIRST_BYTES_TICKS;
+        }
+
+        /** Moving to the same server under another address would only start the transfer again. */
+        boolean isBetterThan(Opened other) {
+            return mayBeInTransfer() && fallbacks.equals(Set.copyOf(other.getFallbacksList()));
         }
 
         @Override
@@ -351,14 +404,23 @@ final class Link {
                 servers.answered(address);
             }
             if (response.hasOpened() && current != this) {
+                if (current != null && current.isBetterThan(response.getOpened())) {
+                    current.aliases.add(address);
+                    cancel();
+                    return;
+                }
                 takeOver(response.getOpened());
             } else if (current == this && quietTicks >= SUSPECT_TICKS) {
+                aliases.clear();
                 endSearch();
             }
             quietTicks = 0;
             if (current == this) {
                 for (Completed run : response.getCompletedList()) {
                     outcomes += run.getStepsCount();
+                }
+                if (response.getCompletedCount() + response.getNotCompletedCount() > 0) {
+                    trouble.operationAnswered();
                 }
                 listener.onResponse(response);
             }
@@ -396,14 +458,18 @@ final class Link {
             switch (status.getCode()) {
                 case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT -> rejected(TidelockException.of(status));
                 default -> {
-                    broke(TidelockException.describe(status));
+                    String cause = TidelockException.describe(status);
+                    if (current == this) {
+                        trouble.reset(address, cause);
+                    }
+                    broke(cause);
                     askNext(false);
                 }
             }
         }
 
         void broke(String cause) {
-            trouble = address + ": " + cause;
+            trouble.broke(address, cause);
             cancel();
             servers.broken(address, channel);
         }
@@ -435,6 +501,7 @@ final class Link {
             }
             current = this;
             everOpened = true;
+            fallbacks = Set.copyOf(opened.getFallbacksList());
             // Later streams go on in this generation, and are turned away once another session has opened the name.
             open = open.toBuilder()
                     .setResume(false)
@@ -455,18 +522,16 @@ final class Link {
             }
             rejectedSinceTick = -1;
             noteCopies(redirect.getLeader(), redirect.getFallbacksList());
+            trouble.redirected(address, redirect);
             if (redirect.getLeader().isEmpty()) {
-                trouble = redirect.getFallbacksCount() == 0
-                        ? address + " cannot serve the port now; `status` may say why"
-                        : "the port's shard has no leader";
                 if (!nextLeader.isEmpty()) {
                     ask(nextLeader);
                 }
             } else if (attempts.containsKey(redirect.getLeader())) {
                 // Asking the others again is then of use only if that one does not last.
                 lostLeader = redirect.getLeader();
-            } else if (ask(redirect.getLeader())) {
-                trouble = "the port's leader, " + redirect.getLeader() + ", has not answered";
+            } else {
+                ask(redirect.getLeader());
             }
         }
 
@@ -480,7 +545,7 @@ final class Link {
 
         private void rejected(TidelockException error) {
             drop();
-            trouble = address + ": " + error.getMessage();
+            trouble.rejected(address, String.valueOf(error.getMessage()));
             boolean renewable =
                     error.code() == Code.UNAUTHENTICATED && servers.options().tokenSupplier() != null;
             if ((error.code() == Code.NOT_FOUND || renewable) && everOpened) {

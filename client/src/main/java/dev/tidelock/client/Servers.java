@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class Servers {
 
     // Owned by the loop.
     private final Map<String, ManagedChannel> channels = new HashMap<>();
+    /** A channel that was given up may still carry streams. */
+    private final Map<ManagedChannel, Traffic> traffic = new WeakHashMap<>();
+
     private final Map<String, Long> troubledAtNanos = new HashMap<>();
 
     Servers(ClusterOptions options, Loop loop) {
@@ -131,6 +135,10 @@ final class Servers {
 
     ManagedChannel channel(String address) {
         return channels.computeIfAbsent(address, key -> dial(key, IDLE));
+    }
+
+    Traffic traffic(ManagedChannel channel) {
+        return traffic.computeIfAbsent(channel, key -> new Traffic());
     }
 
     private ManagedChannel dial(String address, Duration idle) {

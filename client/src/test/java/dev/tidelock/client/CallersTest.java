@@ -164,8 +164,9 @@ class CallersTest extends ClientFixture {
             CompletableFuture<Outcome> unwanted = takes.get(1 + got.size() % 6);
             boolean gaveUp = cancels ? unwanted.cancel(true) : unwanted.completeExceptionally(new TimeoutException());
             assertThat(unwanted).isDone();
+            assertThat(unwanted.isCompletedExceptionally()).isEqualTo(gaveUp);
             takes.stream()
-                    .filter(take -> !(gaveUp && take.equals(unwanted)))
+                    .filter(take -> !take.isCompletedExceptionally())
                     .forEach(take -> got.addAll(itemsOf(take.join())));
         }
 

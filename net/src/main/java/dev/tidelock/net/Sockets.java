@@ -11,11 +11,13 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A server's sockets. They are Linux's own where that can be, since far less code then runs for each message. */
 public final class Sockets {
@@ -40,14 +42,23 @@ public final class Sockets {
         return listener;
     }
 
+    /** Whether bytes of the connection have left this machine so lately; false if the system does not say. */
+    public static boolean hasSentWithin(Channel channel, long nanos) {
+        EpollTcpInfo info = tcpInfo(channel);
+        return info != null && TimeUnit.MILLISECONDS.toNanos(info.lastDataSent()) < nanos;
+    }
+
     /** What TCP takes the connection's round trip to be; 0 if the system does not say. */
     public static long roundTripNanos(Channel channel) {
+        EpollTcpInfo info = tcpInfo(channel);
+        return info == null ? 0 : TimeUnit.MICROSECONDS.toNanos(info.rtt());
+    }
+
+    private static @Nullable EpollTcpInfo tcpInfo(Channel channel) {
         try {
-            return channel instanceof EpollSocketChannel socket
-                    ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
-                    : 0;
+            return channel instanceof EpollSocketChannel socket ? socket.tcpInfo() : null;
         } catch (ChannelException closed) {
-            return 0;
+            return null;
         }
     }
 

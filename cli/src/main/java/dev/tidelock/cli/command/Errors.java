@@ -70,8 +70,12 @@ final class Errors {
             case FORBIDDEN, CONFLICT, TOO_MANY -> Failure.refused(message);
             case UNREACHABLE ->
                 Failure.unknown(
-                        message + "\n  `tidelock up` starts a local cluster; --cluster or TIDELOCK_CLUSTER names"
-                                + " another. One with TLS needs TIDELOCK_CA.");
+                        message.contains("advertised address")
+                                ? message
+                                        + "\n  List the addresses that do reach them in --cluster, or change their --advertise."
+                                : message
+                                        + "\n  `tidelock up` starts a local cluster; --cluster or TIDELOCK_CLUSTER names"
+                                        + " another. One with TLS needs TIDELOCK_CA.");
             case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, CLOSED, INTERNAL -> Failure.unknown(message);
         };
     }

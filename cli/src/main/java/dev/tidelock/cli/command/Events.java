@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,16 @@ final class Events implements Callback, AutoCloseable {
     private static final Duration SIGNAL_PATIENCE = Duration.ofSeconds(8);
     /** How long a reader stays open for the outcomes of cancelled takes. */
     private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(3);
+
+    /** The library warns here of what keeps a session from the cluster. The field keeps the setting alive. */
+    private static final Logger LIBRARY_LOG = Logger.getLogger(Tidelock.class.getPackageName());
+
+    static {
+        LIBRARY_LOG.setFilter(warning -> {
+            Output.note(warning.getMessage());
+            return false;
+        });
+    }
 
     /** Each operation ends in one of the first four. */
     sealed interface Event {}

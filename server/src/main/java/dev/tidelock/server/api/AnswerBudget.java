@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,7 +19,7 @@ import java.util.function.LongSupplier;
 public final class AnswerBudget {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** For an answer whose connection moves, though perhaps only for its other streams. */
+    /** For an answer that may be unread although its connection moves. */
     private static final long LONGEST_WRITE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private static final long LOOK_EVERY_NANOS = PATIENCE_NANOS / 20;
@@ -42,9 +43,14 @@ public final class AnswerBudget {
         lookedAtNanos = clock.getAsLong();
     }
 
-    /** {@code shed} is run on any thread, and must lead to the claim's release. */
-    public Claim claim(Outlet outlet, Runnable shed) {
-        return new Claim(outlet, shed);
+    /**
+     * Both functions are called on any thread.
+     *
+     * @param mayBeUnread false if the answer is known to wait only for its turn on the connection
+     * @param shed must lead to the claim's release
+     */
+    public Claim claim(Outlet outlet, BooleanSupplier mayBeUnread, Runnable shed) {
+        return new Claim(outlet, mayBeUnread, shed);
     }
 
     private synchronized boolean tryAdd(Claim claim, String connector, long bytes) {
@@ -76,32 +82,35 @@ public final class AnswerBudget {
         add(claim, claim.connector, -claim.bytes);
     }
 
-    private synchronized List<Claim> takeStalled() {
+    private synchronized List<Claim> takeStalled(Outlet asking) {
         long nowNanos = clock.getAsLong();
         if (nowNanos - lookedAtNanos < LOOK_EVERY_NANOS) {
             return List.of();
         }
         lookedAtNanos = nowNanos;
-        List<Claim> stalled =
-                beingWritten.stream().filter(claim -> claim.isStalled(nowNanos)).toList();
+        List<Claim> stalled = beingWritten.stream()
+                .filter(claim -> claim.isStalled(nowNanos, asking))
+                .toList();
         stalled.forEach(beingWritten::remove);
         return stalled;
     }
 
-    private void shedStalled() {
-        takeStalled().forEach(claim -> claim.shed.run());
+    private void shedStalled(Outlet asking) {
+        takeStalled(asking).forEach(claim -> claim.shed.run());
     }
 
     /** Room for one answer at a time. It belongs to its connection's thread. */
     public final class Claim {
         private final Outlet outlet;
+        private final BooleanSupplier mayBeUnread;
         private final Runnable shed;
         private String connector = "";
         private long bytes;
         private long writingSinceNanos;
 
-        private Claim(Outlet outlet, Runnable shed) {
+        private Claim(Outlet outlet, BooleanSupplier mayBeUnread, Runnable shed) {
             this.outlet = outlet;
+            this.mayBeUnread = mayBeUnread;
             this.shed = shed;
         }
 
@@ -113,7 +122,7 @@ public final class AnswerBudget {
             release();
             boolean held = tryAdd(this, forConnector, answerBytes);
             if (!held) {
-                shedStalled();
+                shedStalled(outlet);
             }
             return held;
         }
@@ -122,7 +131,7 @@ public final class AnswerBudget {
         public void startWriting(long answerBytes) {
             add(this, connector, Math.max(0, answerBytes - bytes));
             if (!watch(this)) {
-                shedStalled();
+                shedStalled(outlet);
             }
         }
 
@@ -133,10 +142,13 @@ public final class AnswerBudget {
             }
         }
 
-        private boolean isStalled(long nowNanos) {
+        /** Nothing is gained by shedding an answer for another that would wait for the same connection. */
+        private boolean isStalled(long nowNanos, Outlet asking) {
             long writingNanos = nowNanos - writingSinceNanos;
-            return writingNanos >= LONGEST_WRITE_NANOS
-                    || Math.min(writingNanos, nowNanos - outlet.movedAtNanos) >= PATIENCE_NANOS;
+            boolean still = writingNanos >= PATIENCE_NANOS && !outlet.hasMovedWithin(PATIENCE_NANOS, nowNanos);
+            return mayBeUnread.getAsBoolean()
+                    ? still || writingNanos >= LONGEST_WRITE_NANOS
+                    : still && !outlet.equals(asking);
         }
     }
 }

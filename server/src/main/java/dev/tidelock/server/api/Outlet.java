@@ -1,9 +1,12 @@
 package dev.tidelock.server.api;
 
+import dev.tidelock.net.Sockets;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a client that reads slowly from one that has stopped. It stands next to a connection's socket, to which large
@@ -17,6 +20,20 @@ public final class Outlet extends ChannelOutboundHandlerAdapter {
 
     /** What the connection's answers hold of an {@link AnswerBudget}, which guards this. */
     long heldBytes;
+
+    private volatile @Nullable Channel channel;
+
+    /** A full socket takes more only when a third of its buffer has gone, which over a slow link is many seconds. */
+    boolean hasMovedWithin(long nanos, long nowNanos) {
+        Channel socket = channel;
+        return nowNanos - movedAtNanos < nanos
+                || (socket != null && !socket.isWritable() && Sockets.hasSentWithin(socket, nanos));
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
+    }
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {

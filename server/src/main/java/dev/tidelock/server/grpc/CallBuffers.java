@@ -108,7 +108,8 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     AnswerBudget.Claim claim(ServerCall<?, ?> call) {
         CallWatch watch = CallWatch.current();
         Client client = clientOf(call);
-        return responses.claim(client == null ? new Outlet() : client.outlet(), () -> shed(watch));
+        return responses.claim(
+                client == null ? new Outlet() : client.outlet(), watch.seat()::isWindowShut, () -> shed(watch));
     }
 
     /** A queue for the responses of the call that is starting on this thread. */

@@ -7,6 +7,7 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ final class CallWatch extends ServerStreamTracer {
 
     /** gRPC reports a close by the peer and its own, after a keepalive or at shutdown, with the same code. */
     private static final String CLOSED_BY_PEER = "connection terminated";
+
+    /** A client would have had a ping answered by then, but for its own requests before it. */
+    private static final long SLOW_UPLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     enum Ending {
         /** The client cancelled the call, or its deadline passed. */
@@ -34,6 +38,12 @@ final class CallWatch extends ServerStreamTracer {
     private Context.@Nullable CancellableContext context;
     private ConnectionStreams.@Nullable Seat seat;
     private long requestsWanted;
+    private Runnable onSlowUpload = () -> {};
+
+    /** Whether bytes have arrived since the last response, and when the first did. */
+    private boolean uploading;
+
+    private long uploadingSinceNanos;
     private volatile boolean shed;
     private volatile Ending ending = Ending.OTHERWISE;
     private volatile boolean awaitsNextRequest;
@@ -65,12 +75,18 @@ final class CallWatch extends ServerStreamTracer {
             @Override
             public void sendMessage(A response) {
                 super.sendMessage(response);
+                uploading = false;
                 // Heartbeats, which always fit, must not count.
                 if (!isReady()) {
                     progressAtNanos = System.nanoTime();
                 }
             }
         };
+    }
+
+    /** Runs {@code heartbeat} again and again while bytes keep arriving and no response leaves. */
+    void onSlowUpload(Runnable heartbeat) {
+        onSlowUpload = heartbeat;
     }
 
     ConnectionStreams.Seat seat() {
@@ -82,7 +98,7 @@ final class CallWatch extends ServerStreamTracer {
         return !awaitsNextRequest || !Objects.requireNonNull(call).isReady();
     }
 
-    /** When a request last began to arrive, or a response last filled the buffer. */
+    /** When a part of a request last arrived, or a response last filled the buffer. */
     long progressAtNanos() {
         return progressAtNanos;
     }
@@ -108,6 +124,19 @@ final class CallWatch extends ServerStreamTracer {
     public void inboundMessage(int number) {
         awaitsNextRequest = false;
         progressAtNanos = System.nanoTime();
+    }
+
+    @Override
+    public void inboundWireSize(long bytes) {
+        long nowNanos = System.nanoTime();
+        progressAtNanos = nowNanos;
+        if (!uploading) {
+            uploading = true;
+            uploadingSinceNanos = nowNanos;
+        } else if (nowNanos - uploadingSinceNanos >= SLOW_UPLOAD_NANOS) {
+            uploadingSinceNanos = nowNanos;
+            onSlowUpload.run();
+        }
     }
 
     @Override

@@ -29,9 +29,11 @@ final class ConnectionStreams extends ChannelDuplexHandler {
     /** One stream's claim to be served. */
     final class Seat {
         private final int stream;
+        private final @Nullable Http2Stream state;
 
         private Seat(int stream) {
             this.stream = stream;
+            state = requireNonNull(http2()).connection().stream(stream);
         }
 
         /** @throws dev.tidelock.server.api.ApiException if there is none */
@@ -43,6 +45,14 @@ final class ConnectionStreams extends ChannelDuplexHandler {
         /** For a call that is bounded elsewhere and ends by itself, as an undeploy does. */
         void take() {
             quota.countSeats(seated.add(stream) ? 1 : 0);
+        }
+
+        /** Whether the client lets nothing more of this stream be sent. Another thread may get a stale answer. */
+        boolean isWindowShut() {
+            Http2ConnectionHandler handler = http2;
+            return handler == null
+                    || state == null
+                    || handler.encoder().flowController().windowSize(state) <= 0;
         }
 
         void leave() {

@@ -104,6 +104,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         metrics.streamOpened();
         call.setOnReadyThreshold(UNSENT_BYTES);
         call.sendHeaders(new Metadata());
+        watch.onSlowUpload(() -> thread.execute(this::sendHeartbeat));
         try {
             pass = admission.get();
             call.request(1);
@@ -326,14 +327,13 @@ final class PortStream extends ServerCall.Listener<Request> {
     private void startHeartbeat() {
         if (!ending) {
             heartbeat = thread.scheduleWithFixedDelay(
-                    () -> {
-                        if (unsent.isEmpty()) {
-                            send(Response.getDefaultInstance());
-                        }
-                    },
-                    HEARTBEAT_MILLIS,
-                    HEARTBEAT_MILLIS,
-                    TimeUnit.MILLISECONDS);
+                    this::sendHeartbeat, HEARTBEAT_MILLIS, HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sendHeartbeat() {
+        if (unsent.isEmpty()) {
+            send(Response.getDefaultInstance());
         }
     }
 

@@ -60,7 +60,7 @@ public final class HttpServer implements Closeable {
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
                         var outlet = new Outlet();
-                        var asker = new Asker(channel.eventLoop(), routes.answers.claim(outlet, () -> {
+                        var asker = new Asker(channel.eventLoop(), routes.answers.claim(outlet, () -> true, () -> {
                             var _ = channel.close();
                         }));
                         channel.pipeline().addLast(outlet);

@@ -63,8 +63,26 @@ class AnswerBudgetTest {
         assertThat(shed).containsExactly(frozen, slow);
     }
 
+    @Test
+    void anAnswerThatWaitsOnlyForItsConnectionIsShedOnlyIfThatStopsAndAnotherNeedsTheRoom() {
+        var slow = new Outlet();
+        budget.claim(slow, () -> false, () -> shed.add(slow)).startWriting(40 * LARGE);
+        for (int seconds = 1; seconds <= 600; seconds++) {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            slow.movedAtNanos = nowNanos;
+            assertThat(claim(new Outlet()).tryHold("orders", 20 * LARGE)).isFalse();
+        }
+        nowNanos += TimeUnit.SECONDS.toNanos(2);
+        assertThat(claim(slow).tryHold("orders", 20 * LARGE)).isFalse();
+        assertThat(shed).isEmpty();
+
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        assertThat(claim(new Outlet()).tryHold("orders", 20 * LARGE)).isFalse();
+        assertThat(shed).containsExactly(slow);
+    }
+
     private AnswerBudget.Claim claim(Outlet outlet) {
-        return budget.claim(outlet, () -> shed.add(outlet));
+        return budget.claim(outlet, () -> true, () -> shed.add(outlet));
     }
 
     private List<AnswerBudget.Claim> hoard(String connector, Supplier<Outlet> outlets) {

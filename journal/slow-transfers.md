@@ -1,0 +1,44 @@
+# Telling a slow transfer from a dead socket
+
+**The problem.** A client gave a stream up after 10 s without a message. Its pings, or their answers, wait behind a large value, so any transfer of over 10 s began again for ever.
+An independent model tester found that at 10 Mbit/s, 0 to 3 of twelve 2 MB puts completed in a minute, and at 1 Mbit/s not even one.
+
+**The rule.** Silence is that nothing arrives on the *connection*. Suspicion stays with the stream, at 400 ms, so a failover is found as soon as before.
+
+| Way | Who sees the bytes | So |
+|---|---|---|
+| Up | Only the server. The client's kernel swallows megabytes at once. | It sends an empty response when bytes have been arriving for 200 ms since its last one. That needs no timer, and a put that is answered sooner causes none. |
+| Down, Java | gRPC's stream tracer | `Traffic` counts them. |
+| Down, TypeScript | The socket, through the hook that already ended handshakes | `bytesRead` |
+| Down, Python | Only gRPC's core, whose keepalive each read resets | That judges a connection with a reader on it: 5 s, a ping, and 5 s more. |
+
+The client goes on pinging each second meanwhile, which satisfies the server's keepalive. An admin call has no ping, and makes an empty call each second in which its reply has moved.
+
+| `large_put_never_crosses_slow_link`, in each language and both ways | The bytes need | Takes | Crossed |
+|---|--:|--:|--:|
+| Twelve values of 2 MB at 10 Mbit/s | 19 s | 20 to 22 s | 24.1 MB |
+| Two at 1 Mbit/s a connection, the second opened behind the first | 16 s | 17 to 19 s, and once 33 s | 4.0 MB |
+
+**Not built.**
+
+- A longer patience, or one that grows with the bytes outstanding, guesses the link's speed, and is slower to leave a dead socket.
+- Responses in pieces would need nothing of gRPC. But HTTP/2 interleaves streams, so pieces would have to be one frame of 16 KiB: sixteen messages for a 256 KiB value, in the client that pays most for each.
+
+**Three more ways to start again.**
+
+- *An opening behind a transfer* waited in the same queue, past its connect timeout. Like any stream that an old connection does not greet in 1 s, it now dials afresh. So it does after 2 s if only its answer is stuck.
+- *A server with two addresses*, such as a DNS name and its advertised one. The search opened the same leader under the other address, and moved there. A server is now known by the fallbacks that it names.
+  The first try stayed only if something had arrived since the stream fell quiet. At 640 kbit/s the server's first word takes 410 ms, and all four drivers moved after 3 to 6% of the value. So a connection that has sent a large request stays too, and any stays for 1 s.
+- *Eviction.* A full socket wakes its writer only when a third of its buffer has gone, so a slow reader can look stopped. The server now asks the kernel when it last sent. Nor does it shed an answer
+  for another of the same connection, or for taking a minute, unless the client has shut that stream's window.
+
+**Costs.**
+
+- If the way to one of a server's two addresses dies, a connection that has sent large values, or a Python reader's, needs the full 10 s to move to the other.
+- A proxy that speaks HTTP/2 can keep a connection alive while one stream's way on is dead: by other streams' traffic, or by answering Python's keepalive. If that server still leads, the proxy's own timeout ends the wait.
+- Requests that have partly arrived still count against the server's network buffers. Past that limit, those go that have moved least lately.
+
+**Errors.** A link reported its latest failure, which in a search is a matter of chance: 1 of 8 errors named the leader that could not be reached, and none spoke of 171 resets in 15 s.
+`Trouble` now ranks the two above all else. A call without a timeout must not fail, since its outcome would be unknown, so they are warnings too.
+
+**Tests.** `clients/conformance/test_networks.py`, `AnswerBudgetTest`, and the scripts `large_put_never_crosses_slow_link`, `proxy_resets_go_unsaid` and `unreachable_leader_is_not_named`.
