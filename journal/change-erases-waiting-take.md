@@ -15,3 +15,5 @@ model tester). They are now taken out when the part runs again. At first only th
 **Cost.** Such a change writes the waiting puts to the log before it stops the connector.
 
 **Tests.** `DeployTest.aLossyThatAChangeBringsSparesTheTakeThatWaited` and `DurableWaitingTest.aPortThatSavesForItsSuccessor…`.
+
+**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](change-keeps-ports-open.md).

@@ -23,3 +23,5 @@ That is a known issue, which `DurableWaitingTest.evenIfItsClientIsSlowToRepeatIt
 **Cost.** A change of a connector with a `lossy` or a priority takes 2 s longer, in which the steps at those ports wait.
 
 **Tests.** `DurableWaitingTest.aTakeThatAFrozenPartTurnedAwayHasTimeToComeBack`, `soHasAHighPut` and `andSoHasAWithdrawal`.
+
+**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](change-keeps-ports-open.md).

@@ -27,3 +27,5 @@ order between shards is lost. That was so before, but now one such clock brings 
 Saving an upper bound of the shared time would end it, but would make right clocks jump at each start. It was not tried, for lack of time.
 
 The fix also caused two open bugs, [in a cut-off site](fast-clock-spreads-in-cut-site.md) and [after a clock is corrected](old-clock-error-reorders-writers.md).
+
+**Ended in 0.4.0** by [logical time](logical-time.md), which replaced the shared clock.

@@ -1,4 +1,4 @@
-# A fast clock spreads in a cut-off site (open)
+# A fast clock spreads in a cut-off site
 
 **Found by** an independent model tester of recent fixes (`faults/fast_clock_spreads_in_cut_site.py`, written again from its notes). [The shared clock](fast-clock-reorders-writers.md) caused it.
 
@@ -13,3 +13,5 @@
 | Undo the shared clock | The old bug needed only one restart with a wrong clock. This one needs a cut and the restart of a whole site as well. |
 | Let most clocks overrule the oldest | It moves the time under running leaders, and fails when most clocks jump. |
 | Date the requests again when the time is corrected | It would reorder queues in the engine in mid-term, which is no small change. |
+
+**Ended in 0.4.0** by [logical time](logical-time.md), which replaced the shared clock.

@@ -1,4 +1,4 @@
-# A clock that was corrected reorders writers (open)
+# A clock that was corrected reorders writers
 
 **Found by** an independent model tester of recent fixes (`faults/old_clock_error_reorders_writers.py`, written again from its notes). [The shared clock](fast-clock-reorders-writers.md) caused it.
 
@@ -16,3 +16,5 @@ A server cannot tell a corrected clock from a shorter outage, so either choice l
 | Use only offsets that put a server ahead | A clock that stays fast would then spread at each start, as [in a cut-off site](fast-clock-spreads-in-cut-site.md). |
 
 **Left to try.** Save the shared time itself each second, and start no earlier than that. It would also end `fast_clock_reorders_writers --way all`, but every idle server would write to its disk without end.
+
+**Ended in 0.4.0** by [logical time](logical-time.md), which replaced the shared clock.

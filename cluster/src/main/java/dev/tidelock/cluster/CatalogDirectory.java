@@ -70,9 +70,12 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
 
     private <T> @Nullable T withPort(String connector, String port, BiFunction<Layout, Layout.PortPlace, T> work) {
         Deployment deployment = view.get().deployed(connector);
-        Layout.PortPlace found =
-                deployment == null ? null : deployment.layout().ports().get(port);
-        return deployment == null || found == null ? null : work.apply(deployment.layout(), found);
+        if (deployment == null) {
+            return null;
+        }
+        Layout layout = deployment.serving(port);
+        Layout.PortPlace found = layout.ports().get(port);
+        return found == null ? null : work.apply(layout, found);
     }
 
     @Override

@@ -5,7 +5,6 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,43 +14,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deploys to a shard and looks inside it. Each change may be repeated, and calls back once it is saved.
  *
- * <p>A connector is changed or removed in stages: {@link #freeze} every part, wait until all are {@link
- * PartReport#drained}, {@link #count} what each holds, {@link #export} that and {@link #install} it with the new
- * parts, and {@link #remove} the old. An undeployed connector is {@linkplain #retire retired} instead.
+ * <p>A connector is changed in stages. {@link #pause} every part, wait until all are {@link PartReport#drained}, {@link #count}
+ * what each holds, and {@link #export} and {@link #install} the {@link Portion#STOCK}. Then {@link #saveRequestsAt} and {@link #freeze}
+ * the old parts, pass on the {@link Portion#CLIENTS}, let the new parts run, and {@link #remove} the old. An undeployed connector is
+ * paused, frozen and {@linkplain #retire retired}.
  */
 public interface Admin {
-    /** A client library pauses for up to a second before it tries again, and that try takes several round trips. */
-    Duration RETURN_TIME = Duration.ofSeconds(2);
 
     /** Takes the next instalment of a part, unless that deployment has started here already. */
     void install(Delivery delivery, Consumer<Delivery.Receipt> saved);
 
     /** Starts a part in one delivery. */
     default void install(Part part, List<ByteString> pieces, Runnable saved) {
-        install(new Delivery(part.deployment(), 0, 0, part, pieces, true), _ -> saved.run());
+        install(new Delivery(part.deployment(), 0, 0, part, Portion.ALL, pieces, true), _ -> saved.run());
     }
 
     /**
-     * Has a running part save the requests at these ports, for a successor in which their absence would be a reason.
+     * Has a paused part save all requests at these ports, for a successor in which their absence would be a reason. At its other
+     * ports it saves each client's first, which keeps the order of service.
      *
      * @return false if the turn had no room for all that wait, and it must be called again
      */
     boolean saveRequestsAt(long deployment, Set<String> ports);
 
-    /** No successor is coming after all. What any leader saved for one is taken out, since it would only outlive its client. */
-    void unsaveRequests(long deployment);
-
-    /** Stops the part from firing and ends its sessions, or lets it run again. Rounds in flight still finish. */
-    void freeze(long deployment, boolean frozen, Runnable saved);
-
     /**
-     * Tells a frozen part that clients were turned away while it or its predecessor stood still. For {@link #RETURN_TIME} its
-     * ports that save requests only collect them, and their withdrawals. To be called as it is let run. A failover or
-     * a move in that time starts it afresh.
-     *
-     * @return whether its ports only collect, which a part that runs already tells too
+     * Stops a running part from firing. Its ports go on saving requests and withdrawals, but settle nothing once the rounds in flight
+     * have finished. So a request whose timeout passes is withdrawn, and is answered as unknown.
      */
-    boolean awaitReturns(long deployment);
+    void pause(long deployment, Runnable saved);
+
+    /** Stops the part from firing and closes its ports, or lets a paused or frozen one run. Rounds in flight still finish. */
+    void freeze(long deployment, boolean frozen, Runnable saved);
 
     /** Says how much each end of a part holds, or nothing if the deployment is not here. */
     void count(long deployment, Consumer<List<Stock>> saved);
@@ -63,7 +56,7 @@ public interface Admin {
      *
      * @return false, and gives nothing, if the part does not have them
      */
-    boolean export(long deployment, List<Move> moves, Consumer<Shipment> saved);
+    boolean export(long deployment, List<Move> moves, Portion portion, Consumer<Shipment> saved);
 
     /** Gives what a frozen part has decided, and its neighbours may not know. It is empty if the deployment is not here. */
     void decisions(long deployment, Consumer<ByteString> saved);

@@ -12,15 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param number counts the attempt's deliveries from 0
  * @param part in the first only
  * @param pieces from {@link Shipment}s
- * @param last the part starts to run
+ * @param last whether it completes the portion
  */
 public record Delivery(
-        long deployment, long attempt, int number, @Nullable Part part, List<ByteString> pieces, boolean last) {
+        long deployment,
+        long attempt,
+        int number,
+        @Nullable Part part,
+        Portion portion,
+        List<ByteString> pieces,
+        boolean last) {
     /** What the sender does next. */
     public enum Receipt {
         /** It sends the next delivery. */
         MORE,
-        /** Nothing: the part runs, perhaps since an earlier attempt. */
+        /** Nothing: the part has the whole portion, perhaps since an earlier attempt. */
         STARTED,
         /** It begins again, since this leader did not get the delivery before. */
         LOST

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * refusal   FREEZING, STOPPING, FORCING -> THAWING -> RUNNING
  * </pre>
  *
- * @param layout the one to which clients are sent
+ * @param layout the latest of which parts may be installed
  * @param other while freezing, the layout to come; in later stages, the one before
  * @param move the one that is under way
  * @param dropped how many items a forced undeploy drops, from when it has counted them
@@ -49,9 +49,9 @@ public record Deployment(
         INSTALLING("installing"),
         RUNNING("running"),
         FREEZING("changing"),
-        /** Starts with all that the layout before held. Fires nothing. */
+        /** Fetches the items and outcomes of the layout before, whose ports are still open. Fires nothing. */
         REPLACING("changing"),
-        /** Lets the new parts fire, and erases those before them. */
+        /** Passes the clients on to the new parts, lets those fire, and erases those before them. */
         RETIRING("running"),
         THAWING("changing"),
         MOVING("moving"),
@@ -99,6 +99,11 @@ public record Deployment(
     /** The layout that {@link #coming} replaces, if any. */
     public @Nullable Layout going() {
         return stage == Stage.FREEZING ? layout : other;
+    }
+
+    /** The layout to which a port's clients are sent. */
+    public Layout serving(String port) {
+        return stage == Stage.REPLACING && other != null && other.ports().containsKey(port) ? other : layout;
     }
 
     /** The same move at another stage. */

@@ -122,6 +122,13 @@ public record Layout(
         return parts.stream().map(PartPlace::shard).toList();
     }
 
+    public List<Integer> portShards() {
+        return ports.values().stream()
+                .map(port -> port.place().shard())
+                .distinct()
+                .toList();
+    }
+
     public @Nullable PartPlace part(int shard) {
         return parts.stream().filter(part -> part.shard() == shard).findAny().orElse(null);
     }
@@ -207,6 +214,11 @@ public record Layout(
                         .toList(),
                 lineage,
                 keptAt);
+    }
+
+    /** Whether it is what an undeploy has left. */
+    public boolean hasRetired() {
+        return fragments.isEmpty();
     }
 
     /** All that must be remembered of a layout that no longer runs. */

@@ -16,7 +16,7 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Taps;
-import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.model.Part;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,6 @@ final class Rollout {
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
     private static final Duration DRAIN_POLL = Duration.ofMillis(10);
-    private static final Duration RETURN_POLL = Duration.ofMillis(100);
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
     private static final int CAUSES_SHOWN = 5;
 
@@ -127,23 +127,13 @@ final class Rollout {
         return switch (deployment.stage()) {
             case FREEZING, STOPPING, FORCING -> freezeOrRefuse(deployment);
             case INSTALLING, REPLACING -> install(deployment);
-            case RETIRING -> {
-                if (other == null || other.ports().isEmpty()) {
-                    order(layout, Orders.THAW);
-                } else {
-                    reopen(layout, Orders.REOPEN);
-                }
-                if (other != null) {
-                    order(other, Orders.REMOVE);
-                }
-                yield deployment.at(Stage.RUNNING);
-            }
+            case RETIRING -> switchOver(deployment);
             case ABANDONING -> {
                 order(layout, Orders.REMOVE);
                 yield new Deployment(name, Stage.ABANDONING, other == null ? layout : other, null).at(Stage.STOPPED);
             }
             case THAWING -> {
-                reopen(layout, Orders.CALL_OFF);
+                order(layout, Orders.THAW);
                 yield deployment.at(Stage.RUNNING);
             }
             case CONCLUDING -> {
@@ -169,11 +159,30 @@ final class Rollout {
         };
     }
 
-    /** The change is over only when every step that the connector allows can fire again. */
-    private void reopen(Layout layout, Method<Orders.Target, Boolean> method) {
-        for (Duration pause = Admin.RETURN_TIME; order(layout, method).contains(true); pause = RETURN_POLL) {
-            Waiting.sleep(pause);
+    /** No new part fires before all have their clients, so none can pass over a request that an old part has saved. */
+    private Deployment switchOver(Deployment deployment) {
+        Layout layout = deployment.layout();
+        Layout before = deployment.other();
+        if (before != null && !before.hasRetired()) {
+            Definition after = writer.definition(layout.id());
+            if (after == null) {
+                LOG.warn("The definition of {} is lost, so its clients' latest state cannot be passed on", name);
+            }
+            Inheritance clients = after == null ? null : closePorts(before, after);
+            if (clients != null
+                    && !layout.closedPorts()
+                            .keySet()
+                            .containsAll(clients.closedPorts().keySet())) {
+                // A port that goes has had its first client since the stock was counted.
+                return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(clients.closedPorts()), before);
+            }
+            calls.all(layout.shards(), shard -> fill(target(layout, shard), null, Portion.CLIENTS, before, clients));
         }
+        order(layout, Orders.THAW);
+        if (before != null) {
+            order(before, Orders.REMOVE);
+        }
+        return deployment.at(Stage.RUNNING);
     }
 
     /**
@@ -229,7 +238,7 @@ final class Rollout {
                 // Once it is being replaced, the connector would stand still for as long as a new shard has no leader.
                 calls.all(next.shards(), shard -> room.space(shard, next.id()));
             }
-            Deployment decided = decide(deployment, freeze(deployment));
+            Deployment decided = decide(deployment, pause(deployment));
             return decided.stage() == Stage.THAWING
                     ? decided
                     : deployment.endedBy(decided, countSteps(deployment.layout()));
@@ -261,13 +270,14 @@ final class Rollout {
         if (deployment.stage() == Stage.STOPPING) {
             requireDelivered(name, stocks, layout, () -> writer.definition(layout.id()));
         }
-        List<Stock> held = frozen.drained() ? Found.stocks(stocks) : remains(layout);
+        List<Found> left = freeze(layout, layout.shards(), null);
+        List<Stock> held = frozen.drained() ? Found.stocks(left) : remains(layout);
         long dropped = Inheritance.undelivered(held, layout, () -> writer.definition(layout.id())).stream()
                 .mapToLong(Stock::items)
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
         return new Deployment(
-                name, stage, layout.withClosedPorts(Layouts.closedPorts(stocks)), null, null, dropped, null, null);
+                name, stage, layout.withClosedPorts(Layouts.closedPorts(left)), null, null, dropped, null, null);
     }
 
     private long countSteps(Layout layout) {
@@ -301,18 +311,13 @@ final class Rollout {
     }
 
     /** What is on its way to a part that is lost, or that does not fit its heap, never arrives. Only force gets past that. */
-    private Frozen freeze(Deployment deployment) {
+    private Frozen pause(Deployment deployment) {
         Layout layout = deployment.layout();
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
-        Set<String> saving = savingPorts(deployment.other());
-        Supplier<List<Orders.Drain>> order = () -> calls.all(
-                layout.shards(),
-                shard -> leaders.call(
-                        shard, Orders.FREEZE, new Orders.Freeze(target(layout, shard), saving), ORDER_PATIENCE));
-        List<Orders.Drain> parts = order.get();
+        List<Orders.Drain> parts = order(layout, Orders.PAUSE);
         while (anyBusy(parts) && !deadline.passed()) {
             Waiting.sleep(DRAIN_POLL);
-            parts = order.get();
+            parts = order(layout, Orders.PAUSE);
         }
         boolean drained = !anyBusy(parts);
         if (!drained && deployment.stage() != Stage.FORCING) {
@@ -328,14 +333,40 @@ final class Rollout {
         return new Frozen(count(calls, leaders, layout, ORDER_PATIENCE), drained);
     }
 
-    private Set<String> savingPorts(@Nullable Layout next) {
-        return next == null
-                ? Set.of()
-                : definition(next).plan().parts().stream()
-                        .map(Part::savingPorts)
-                        .filter(Objects::nonNull)
-                        .flatMap(List::stream)
-                        .collect(Collectors.toSet());
+    private Inheritance closePorts(Layout before, Definition after) {
+        List<Found> ports = freeze(before, before.portShards(), savingPorts(after)).stream()
+                .filter(held -> held.stock().kind().port())
+                .toList();
+        return new Inheritance(ports, before, null, after);
+    }
+
+    /** Closes the ports on those shards, and returns what their parts then hold. */
+    private List<Found> freeze(Layout layout, List<Integer> shards, @Nullable Set<String> savingPorts) {
+        return gather(
+                calls,
+                shards,
+                shard -> leaders.call(
+                        shard, Orders.FREEZE, new Orders.Freeze(target(layout, shard), savingPorts), ORDER_PATIENCE));
+    }
+
+    private static List<Found> gather(Calls calls, List<Integer> shards, IntFunction<Exports.Stocks> ask) {
+        return calls
+                .all(
+                        shards,
+                        shard -> ask.apply(shard).all().stream()
+                                .map(stock -> new Found(shard, stock))
+                                .toList())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static Set<String> savingPorts(Definition definition) {
+        return definition.plan().parts().stream()
+                .map(Part::savingPorts)
+                .filter(Objects::nonNull)
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
     }
 
     private static boolean anyBusy(List<Orders.Drain> parts) {
@@ -344,19 +375,10 @@ final class Rollout {
 
     /** How much each end of a connector holds. */
     static List<Found> count(Calls calls, LeaderCalls leaders, Layout layout, Duration patience) {
-        return calls
-                .all(
-                        layout.shards(),
-                        shard ->
-                                leaders
-                                        .call(shard, Exports.COUNT, new Queries.PartOf(shard, layout.id()), patience)
-                                        .all()
-                                        .stream()
-                                        .map(stock -> new Found(shard, stock))
-                                        .toList())
-                .stream()
-                .flatMap(List::stream)
-                .toList();
+        return gather(
+                calls,
+                layout.shards(),
+                shard -> leaders.call(shard, Exports.COUNT, new Queries.PartOf(shard, layout.id()), patience));
     }
 
     private Deployment install(Deployment deployment) {
@@ -393,20 +415,28 @@ final class Rollout {
             refusal = e;
             return new Deployment(name, Stage.ABANDONING, layout, before);
         }
-        calls.all(after.plan().parts(), part -> {
-            int shard = part.shard();
-            // An install that can still be given up must not have fired, since its outcomes would go with it.
-            var order = new Orders.Install(
-                    target(layout, shard), part, source.id(), inheritance.consignments(shard), inheritance.heirs());
-            Duration patience = order.consignments().isEmpty() ? ORDER_PATIENCE : FILL_PATIENCE;
-            String obstacle =
-                    leaders.call(shard, Orders.INSTALL, order, patience).hindrance();
-            if (obstacle != null) {
-                throw Waiting.unavailable(obstacle);
-            }
-            return true;
-        });
+        Portion portion = replacing ? Portion.STOCK : Portion.ALL;
+        calls.all(after.plan().parts(), part -> fill(target(layout, part.shard()), part, portion, source, inheritance));
         return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(inheritance.closedPorts()), before);
+    }
+
+    private boolean fill(
+            Orders.Target target,
+            @Nullable Part part,
+            Portion portion,
+            Layout source,
+            @Nullable Inheritance inheritance) {
+        List<Orders.Consignment> consignments =
+                inheritance == null ? List.of() : inheritance.consignments(target.shard());
+        var order = new Orders.Install(
+                target, part, portion, source.id(), consignments, inheritance == null ? 0 : inheritance.heirs());
+        Duration patience = consignments.isEmpty() ? ORDER_PATIENCE : FILL_PATIENCE;
+        String obstacle =
+                leaders.call(target.shard(), Orders.INSTALL, order, patience).hindrance();
+        if (obstacle != null) {
+            throw Waiting.unavailable(obstacle);
+        }
+        return true;
     }
 
     private ClusterException unsafe(Inheritance inheritance) {

@@ -3,7 +3,7 @@ package dev.tidelock.cluster.shard;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Delivery;
-import dev.tidelock.model.Part;
+import dev.tidelock.engine.Portion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,6 @@ final class Carrier {
     private final LeaderCalls leaders;
     private final Orders orders;
     private final Orders.Install order;
-    private final Part part;
     private final long attempt = ThreadLocalRandom.current().nextLong();
     private final List<ByteString> pieces = new ArrayList<>();
     private int deliveries;
@@ -33,10 +32,9 @@ final class Carrier {
         this.leaders = leaders;
         this.orders = orders;
         this.order = order;
-        this.part = order.part();
     }
 
-    /** Returns once the part is whole. Throws if a leader that had some of it is gone; another attempt then begins again. */
+    /** Returns once the part has its portion. Throws if a leader that had some of it is gone; another attempt then begins again. */
     void install() {
         int pieceBytes = Math.max(LEAST_PIECE_BYTES, BYTES_UNDER_WAY / Math.max(1, order.heirs()));
         long gathered = 0;
@@ -57,6 +55,7 @@ final class Carrier {
                         ticket,
                         number,
                         number == 0 ? consignment.moves() : List.of(),
+                        order.portion(),
                         pieceBytes);
                 Exports.Piece piece = leaders.call(source, Exports.FETCH, fetch, PATIENCE);
                 if (piece.record() == null) {
@@ -71,20 +70,27 @@ final class Carrier {
         deliver(true);
     }
 
-    /** Whether the part is whole. */
+    /** Whether the part has its portion. */
     private boolean deliver(boolean last) {
         Delivery delivery = new Delivery(
-                part.deployment(), attempt, deliveries, deliveries == 0 ? part : null, List.copyOf(pieces), last);
+                order.target().deployment(),
+                attempt,
+                deliveries,
+                deliveries == 0 ? order.part() : null,
+                order.portion(),
+                List.copyOf(pieces),
+                last);
         pieces.clear();
         deliveries++;
         Delivery.Receipt receipt = orders.obey(order.target(), (admin, done) -> {
             admin.install(delivery, done::complete);
-            if (last) {
-                admin.freeze(part.deployment(), true, () -> {});
+            // An install that can still be given up must not fire, since its outcomes would go with it.
+            if (last && order.portion() == Portion.ALL) {
+                admin.freeze(order.target().deployment(), true, () -> {});
             }
         });
         if (receipt == Delivery.Receipt.LOST) {
-            throw interrupted(part.shard());
+            throw interrupted(order.target().shard());
         }
         return receipt == Delivery.Receipt.STARTED;
     }

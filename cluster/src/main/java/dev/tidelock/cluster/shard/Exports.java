@@ -7,6 +7,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
@@ -31,7 +32,8 @@ public final class Exports {
      * @param ticket from the piece before
      * @param moves with piece 0 only
      */
-    public record Fetch(int shard, long deployment, long ticket, int number, List<Move> moves, int bytes) {}
+    public record Fetch(
+            int shard, long deployment, long ticket, int number, List<Move> moves, Portion portion, int bytes) {}
 
     /** The record is null if this server did not hand out the piece before. */
     public record Piece(@Nullable ByteString record, long ticket, boolean more) {}
@@ -105,7 +107,7 @@ public final class Exports {
 
     private Shipment capture(Fetch fetch) {
         return Waiting.result(copies.requireHost(fetch.shard()).<Shipment>ask((engine, done) -> {
-            if (!engine.admin().export(fetch.deployment(), fetch.moves(), done::complete)) {
+            if (!engine.admin().export(fetch.deployment(), fetch.moves(), fetch.portion(), done::complete)) {
                 done.completeExceptionally(
                         Waiting.unavailable("shard " + fetch.shard() + " no longer has what was counted there"));
             }

@@ -7,9 +7,12 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Portion;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.Part;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -28,16 +31,27 @@ public final class Orders {
     public record Consignment(int source, List<Move> moves) {}
 
     /**
-     * Brings a new part, which fetches its contents from the shards of the deployment {@code forebear}, and then waits for {@link #THAW}.
+     * Has a new part fetch a portion of its contents from the shards of the deployment {@code forebear}. It fires nothing before {@link #THAW}.
      *
+     * @param part null if it has its stock already
      * @param heirs how many new parts are fetching at once
      */
-    public record Install(Target target, Part part, long forebear, List<Consignment> consignments, int heirs) {}
+    public record Install(
+            Target target,
+            @Nullable Part part,
+            Portion portion,
+            long forebear,
+            List<Consignment> consignments,
+            int heirs) {}
 
-    /** Stops a part, once it has saved what waits at the ports at which its successor will save requests. */
-    public record Freeze(Target target, Set<String> savingPorts) {}
+    /**
+     * Closes a paused part's ports, and is answered with what it then holds.
+     *
+     * @param savingPorts as for {@link Admin#saveRequestsAt}; null if no successor is coming
+     */
+    public record Freeze(Target target, @Nullable Set<String> savingPorts) {}
 
-    /** How far a part that is told to freeze had got. */
+    /** How far a part that is told to pause had got. */
     public enum Drain {
         DRAINED,
         BUSY,
@@ -53,7 +67,7 @@ public final class Orders {
     /** See {@link Admin#conclude}. */
     public record Conclusion(Target target, List<ByteString> decisions) {}
 
-    /** The hindrance is null once the part runs. */
+    /** The hindrance is null once the part has its portion. */
     public record Installed(@Nullable String hindrance) {}
 
     /** The part of a deployment that runs on a shard or is frozen there, if one does. */
@@ -68,14 +82,10 @@ public final class Orders {
 
     public static final Method<Install, Installed> INSTALL = new Method<>("install", Install.class, Installed.class);
 
-    public static final Method<Freeze, Drain> FREEZE = new Method<>("freeze", Freeze.class, Drain.class);
+    public static final Method<Target, Drain> PAUSE = new Method<>("pause", Target.class, Drain.class);
+    public static final Method<Freeze, Exports.Stocks> FREEZE =
+            new Method<>("freeze", Freeze.class, Exports.Stocks.class);
     public static final Method<Target, Boolean> THAW = new Method<>("thaw", Target.class, Boolean.class);
-
-    /** A thaw after clients have been turned away. It answers whether the part waits for them to come back. */
-    public static final Method<Target, Boolean> REOPEN = new Method<>("reopen", Target.class, Boolean.class);
-
-    /** The same for a part that was to be replaced or removed, and is not. */
-    public static final Method<Target, Boolean> CALL_OFF = new Method<>("callOff", Target.class, Boolean.class);
 
     public static final Method<Target, Boolean> RETIRE = new Method<>("retire", Target.class, Boolean.class);
     public static final Method<Target, Decided> DECISIONS = new Method<>("decisions", Target.class, Decided.class);
@@ -99,13 +109,12 @@ public final class Orders {
         new Exports(copies).serve(calls);
         calls.serve(INSTALL, this::install);
         calls.serve(LOOK, this::look);
+        calls.serve(PAUSE, this::pause);
         calls.serve(FREEZE, this::freeze);
         calls.serve(
                 THAW,
                 target -> obey(
                         target, (admin, done) -> admin.freeze(target.deployment(), false, () -> done.complete(true))));
-        calls.serve(REOPEN, target -> reopen(target, false));
-        calls.serve(CALL_OFF, target -> reopen(target, true));
         calls.serve(
                 RETIRE,
                 target -> obey(target, (admin, done) -> admin.retire(target.deployment(), () -> done.complete(true))));
@@ -137,30 +146,32 @@ public final class Orders {
                 target -> obey(target, (admin, done) -> admin.remove(target.deployment(), () -> done.complete(true))));
     }
 
-    private Drain freeze(Freeze order) {
-        long deployment = order.target().deployment();
-        return obey(order.target(), (admin, done) -> {
-            if (!admin.saveRequestsAt(deployment, order.savingPorts())) {
-                admin.count(deployment, _ -> done.complete(Drain.BUSY));
-                return;
-            }
+    private Drain pause(Target target) {
+        long deployment = target.deployment();
+        return obey(target, (admin, done) -> {
             Drain drain = admin.report().stream()
                     .filter(part -> part.deployment() == deployment)
                     .map(part -> part.drained() ? Drain.DRAINED : part.outOfStep() ? Drain.OUT_OF_STEP : Drain.BUSY)
                     .findAny()
                     .orElse(Drain.LOST);
-            admin.freeze(deployment, true, () -> done.complete(drain));
+            admin.pause(deployment, () -> done.complete(drain));
         });
     }
 
-    private boolean reopen(Target target, boolean calledOff) {
-        return obey(target, (admin, done) -> {
-            if (calledOff) {
-                admin.unsaveRequests(target.deployment());
-            }
-            boolean waits = admin.awaitReturns(target.deployment());
-            admin.freeze(target.deployment(), false, () -> done.complete(waits));
-        });
+    private Exports.Stocks freeze(Freeze order) {
+        long deployment = order.target().deployment();
+        Set<String> savingPorts = order.savingPorts();
+        Optional<List<Stock>> stocks = Optional.empty();
+        while (stocks.isEmpty()) {
+            stocks = obey(order.target(), (admin, done) -> {
+                boolean allSaved = savingPorts == null || admin.saveRequestsAt(deployment, savingPorts);
+                if (allSaved) {
+                    admin.freeze(deployment, true, () -> {});
+                }
+                admin.count(deployment, held -> done.complete(allSaved ? Optional.of(held) : Optional.empty()));
+            });
+        }
+        return new Exports.Stocks(stocks.get());
     }
 
     private Held look(Target target) {

@@ -3,7 +3,10 @@ package dev.tidelock.engine.deploy;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Delivery;
+import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Stage;
@@ -14,6 +17,7 @@ import dev.tidelock.model.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The new parts whose contents are still arriving. Only this term knows how far each has got. */
@@ -37,18 +41,29 @@ public final class Arrivals {
 
     public Delivery.Receipt accept(Delivery delivery) {
         long deployment = delivery.deployment();
+        boolean clients = delivery.portion() == Portion.CLIENTS;
+        PartStore present = filling.get(deployment);
+        if (clients != (present != null && present.stage() == Stage.STOCKED)) {
+            // It has its stock already, or it is lost, and so has no use for its clients.
+            return Delivery.Receipt.STARTED;
+        }
         Progress known = progress.get(deployment);
         int expected = known != null && known.attempt() == delivery.attempt() ? known.next() : 0;
         if (delivery.number() != expected) {
             return delivery.number() < expected ? Delivery.Receipt.MORE : Delivery.Receipt.LOST;
         }
-        if (expected == 0) {
+        if (expected == 0 && !clients) {
             remove(deployment);
             filling.put(deployment, begin(requireNonNull(delivery.part())));
         }
         PartStore part = requireNonNull(filling.get(deployment));
-        delivery.pieces().forEach(piece -> RecordReader.read(piece, effect -> journal.write(part, effect)));
-        Stage stage = delivery.last() ? Stage.RUNNING : Stage.FILLING;
+        Consumer<Effect> write = clients ? effect -> updateClient(part, effect) : effect -> journal.write(part, effect);
+        delivery.pieces().forEach(piece -> RecordReader.read(piece, write));
+        Stage stage = switch (delivery.portion()) {
+            case ALL -> delivery.last() ? Stage.RUNNING : Stage.FILLING;
+            case STOCK -> delivery.last() ? Stage.STOCKED : Stage.FILLING;
+            case CLIENTS -> delivery.last() ? Stage.PAUSED : Stage.STOCKED;
+        };
         if (part.stage() != stage) {
             journal.write(part, new Effect.Enter(stage));
         }
@@ -56,10 +71,24 @@ public final class Arrivals {
             progress.put(deployment, new Progress(delivery.attempt(), expected + 1));
             return Delivery.Receipt.MORE;
         }
-        filling.remove(deployment);
         progress.remove(deployment);
-        start.accept(part);
+        if (stage != Stage.STOCKED) {
+            filling.remove(deployment);
+            start.accept(part);
+        }
         return Delivery.Receipt.STARTED;
+    }
+
+    /** The part with that port which has its stock, and waits for its clients' state. */
+    public Optional<Part> awaitingClients(String connector, String port) {
+        return filling.values().stream()
+                .filter(part ->
+                        part.stage() == Stage.STOCKED && part.part().connector().equals(connector))
+                .filter(part -> part.ends().stream()
+                        .map(EndStore::end)
+                        .anyMatch(end -> end.kind().port() && end.name().equals(port)))
+                .map(PartStore::part)
+                .findAny();
     }
 
     public void remove(long deployment) {
@@ -67,6 +96,33 @@ public final class Arrivals {
         PartStore part = filling.remove(deployment);
         if (part != null) {
             journal.write(part, new Effect.Remove());
+        }
+    }
+
+    /**
+     * The stock has brought the clients that have settled anything, and an earlier attempt may have brought more. What contradicts the
+     * stock is left out: it can only come from a shard that has been put back since.
+     */
+    private void updateClient(PartStore part, Effect effect) {
+        Effect update = switch (effect) {
+            case Effect.AddClient add
+            when part.ends().get(add.end()).hasLedger(add.lane()) -> {
+                Ledger ledger = part.ends().get(add.end()).ledger(add.lane());
+                boolean raises = add.done() > ledger.done() && add.done() < ledger.nextSeq();
+                yield raises ? new Effect.Done(add.end(), add.lane(), add.done()) : null;
+            }
+            case Effect.Await run
+            when run.firstSeq() < part.ends().get(run.end()).ledger(run.lane()).nextSeq() -> null;
+            case Effect.Since place
+            when part.ends().get(place.end()).ledger(place.lane()).savedTerms(place.seq()) == null -> null;
+            case Effect.Orphan orphan
+            when part.orphans().stream()
+                    .anyMatch(
+                            kept -> kept.kind() == orphan.kind() && kept.name().equals(orphan.name())) -> null;
+            default -> effect;
+        };
+        if (update != null) {
+            journal.write(part, update);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidelock.engine.deploy;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
@@ -63,8 +64,8 @@ public final class Stocks {
         return new Packing(runs);
     }
 
-    /** Null if a move asks for what the part does not have. */
-    public static @Nullable Shipment export(PartStore part, List<Move> moves) {
+    /** Null if a move asks for what the part does not have. Only ports have a {@link Portion#CLIENTS}. */
+    public static @Nullable Shipment export(PartStore part, List<Move> moves, Portion portion) {
         Map<Key, EndStore> ends = new HashMap<>();
         part.ends()
                 .forEach(stored ->
@@ -78,14 +79,13 @@ public final class Stocks {
             Effect.Orphan orphan = orphans.get(new Key(move.kind(), move.name()));
             List<Iterable<Effect>> run = runs.computeIfAbsent(move.end(), _ -> new ArrayList<>(1));
             if (orphan != null) {
-                run.add(adopt(orphan, move.end()));
+                run.add(portion == Portion.CLIENTS ? List.of() : adopt(orphan, move.end()));
             } else if (stored == null) {
                 return null;
+            } else if (move.kind().port() && move.end() == Move.NO_END) {
+                run.add(portion == Portion.STOCK ? List.of() : List.of(orphan(stored, scratch)));
             } else if (move.kind() != End.Kind.POP) {
-                run.add(
-                        move.end() == Move.NO_END
-                                ? List.of(orphan(stored, scratch))
-                                : describe(stored, move.end(), scratch));
+                run.add(describe(stored, move.end(), portion, part.timeNanos(), scratch));
             } else if (move.skip() + move.count() > stored.items().size()) {
                 return null;
             } else {
@@ -165,17 +165,33 @@ public final class Stocks {
                 Lists.transform(Arrays.asList(values), value -> new Effect.Append(move.end(), value)));
     }
 
-    /** A port or a cell, as if it were {@code end}. Outcomes keep their values as they are, since others may share them. */
-    private static List<Effect> describe(EndStore stored, int end, RecordWriter scratch) {
+    /**
+     * A port or a cell, as if it were {@code end}. Outcomes keep their values as they are, since others may share them. The next
+     * deployment's logical time is 0 at {@code closedNanos}, so requests keep their ages even if their parts shared no time.
+     */
+    private static List<Effect> describe(
+            EndStore stored, int end, Portion portion, long closedNanos, RecordWriter scratch) {
         List<Effect> effects = new ArrayList<>();
-        stored.describe(0, effect -> {
-            if (effect instanceof Effect.Use use) {
-                effects.add(new Effect.Use(end, use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal()));
-            } else {
-                scratch.write(effect);
-                RecordReader.readInto(end, scratch.finish(), effects::add);
+        Consumer<Effect> out = effect -> {
+            switch (effect) {
+                case Effect.Use use ->
+                    effects.add(
+                            new Effect.Use(end, use.lane(), use.step(), use.fingerprint(), use.value(), use.refusal()));
+                case Effect.Since place
+                when portion == Portion.CLIENTS ->
+                    effects.add(new Effect.Since(
+                            end, place.lane(), place.seq(), place.timeNanos() - closedNanos, place.onArrival()));
+                default -> {
+                    scratch.write(effect);
+                    RecordReader.readInto(end, scratch.finish(), effects::add);
+                }
             }
-        });
+        };
+        switch (stored.end().kind().port() ? portion : Portion.ALL) {
+            case ALL -> stored.describe(0, out);
+            case STOCK -> stored.describeOutcomes(out);
+            case CLIENTS -> stored.describeClients(out);
+        }
         return effects;
     }
 

@@ -102,11 +102,6 @@ public abstract class LiveEnd {
         return false;
     }
 
-    /** Whether it is blocked since it {@linkplain dev.tidelock.engine.Admin#awaitReturns only collects requests}. */
-    public boolean awaitsReturns() {
-        return false;
-    }
-
     /** Whether a request here may have outstayed its timeout. */
     public boolean hasOverdue() {
         return false;

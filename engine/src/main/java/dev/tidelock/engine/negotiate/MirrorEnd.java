@@ -25,7 +25,6 @@ final class MirrorEnd extends LiveEnd {
     private @Nullable Value content;
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
-    private boolean awaitsReturns;
     private boolean certain;
     private int cellRoom = Integer.MAX_VALUE;
     private boolean wanted;
@@ -58,7 +57,6 @@ final class MirrorEnd extends LiveEnd {
     void update(Messages.EndOffer offer) {
         takeBack();
         blocked = offer.getBlocked();
-        awaitsReturns = offer.getAwaitsReturns();
         certain = offer.getCertain();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
@@ -187,11 +185,6 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public boolean isBlocked() {
         return blocked || !leftWith.isEmpty() || heldFromBefore || broken || piece.votes.isPassedOver();
-    }
-
-    @Override
-    public boolean awaitsReturns() {
-        return awaitsReturns;
     }
 
     /** The offer does not say how much room there is, so a round under way may have had all of it. */

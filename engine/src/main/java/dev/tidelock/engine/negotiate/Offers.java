@@ -189,7 +189,6 @@ final class Offers {
                 .setShard(end.piece.shard())
                 .setEnd(end.index)
                 .setBlocked((end.isBlocked() && !end.isBlockedBriefly()) || negotiation.introductions.hideEnds())
-                .setAwaitsReturns(end.awaitsReturns())
                 .setCertain(end.isCertain())
                 .setWanted(end.definition.lossy() && end.isWanted())
                 .setBusy(end.busy);

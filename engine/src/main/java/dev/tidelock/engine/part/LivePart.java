@@ -86,7 +86,17 @@ public final class LivePart {
         return store.stage() == Stage.RUNNING && !removed;
     }
 
-    /** Whether it still talks to its neighbours, as a frozen part must until its rounds are over. */
+    /** Whether its ports take requests. */
+    public boolean isOpen() {
+        return isRunning() || isPaused();
+    }
+
+    /** See {@link dev.tidelock.engine.Admin#pause}. */
+    public boolean isPaused() {
+        return store.stage() == Stage.PAUSED && !removed;
+    }
+
+    /** Whether it still talks to its neighbours, as a stopped part must until its rounds are over. */
     public boolean isAlive() {
         return store.stage() != Stage.DISCARDED && store.stage() != Stage.LEFT && !removed;
     }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * leader's memory, unless the port {@linkplain DurableWaiting saves} them.
  */
 public final class ClientLane extends Lane {
+    static final String BEING_CHANGED = "the connector is being changed";
+
     public final Ledger ledger;
     public final Waiting waiting;
     final Timeouts timeouts;
@@ -65,7 +67,7 @@ public final class ClientLane extends Lane {
         kept.weigh();
     }
 
-    /** The part has begun to run, under a new leader or after a deploy or a freeze. */
+    /** The part has opened its ports, under a new leader or after a deploy or a freeze. */
     public void start() {
         if (durable != null) {
             durable.restore();
@@ -73,9 +75,14 @@ public final class ClientLane extends Lane {
         forgetIfBlank();
     }
 
-    /** The part has stopped running. Saved requests stay in its log. */
+    /** The part runs on after a pause, so what has waited to be settled can be. */
+    public void endPause() {
+        sweep.schedule();
+    }
+
+    /** The part has closed its ports. Saved requests stay in its log. */
     public void stop() {
-        endSessions(Problem.NO_SUCH_PORT, "the connector is being changed");
+        endSessions(Problem.NO_SUCH_PORT, BEING_CHANGED);
         withdrawDetached();
         timeouts.forgetRuns();
     }
@@ -86,19 +93,19 @@ public final class ClientLane extends Lane {
         }
     }
 
-    /** Its port has begun to save requests. Returns whether the turn had room for all that wait. */
-    boolean saveAll() {
+    /** Returns whether the turn had room for all that is to be saved. */
+    boolean saveForSuccessor() {
         if (durable == null) {
             durable = new DurableWaiting(this);
-            waiting.countAsSaved();
+            waiting.countAsSaved(true);
         }
-        return durable.saveAll();
+        return port.savesRequests() ? durable.saveAll() : durable.saveFirst();
     }
 
-    void unsave() {
-        if (durable != null) {
-            durable.unsave();
-        }
+    /** The port saves no requests, and those that it inherited are gone. */
+    void stopSaving() {
+        durable = null;
+        waiting.countAsSaved(false);
     }
 
     void join(PortSession session) {
@@ -175,7 +182,7 @@ public final class ClientLane extends Lane {
         session.noteWaiting(seq);
         refresh(timeoutNanos == 0);
         part.noteActivity();
-        if (value != null && port.onPut != null) {
+        if (value != null && port.onPut != null && part.isRunning()) {
             port.onPut.run();
         }
         if (timeoutNanos != Session.NO_TIMEOUT) {
@@ -221,8 +228,12 @@ public final class ClientLane extends Lane {
         }
     }
 
-    /** Whether a round may yet settle the first unsettled operation. */
+    /** Whether the first unsettled operation may not be refused now. A paused part cannot tell whether it has partners. */
     boolean isInDoubt() {
+        return awaitsRound() || part.isPaused();
+    }
+
+    private boolean awaitsRound() {
         return isHeld() || port.recovering;
     }
 
@@ -237,8 +248,17 @@ public final class ClientLane extends Lane {
 
     /** Runs the work now, or as soon as no round holds any of the client's operations. */
     void whenNotHeld(Runnable work) {
-        if (isInDoubt()) {
+        if (awaitsRound()) {
             onceReleased.add(() -> whenNotHeld(work));
+        } else {
+            work.run();
+        }
+    }
+
+    /** Runs the work now, or as soon as the client may be erased. A paused part's outcomes may be on their way to its successor. */
+    void whenErasable(Runnable work) {
+        if (isInDoubt()) {
+            onceReleased.add(() -> whenErasable(work));
         } else {
             work.run();
         }
@@ -380,7 +400,7 @@ public final class ClientLane extends Lane {
         List<Runnable> due = onceReleased;
         onceReleased = new ArrayList<>(0);
         due.forEach(Runnable::run);
-        if (isBlank() && part.isRunning() && port.lane(id) == this) {
+        if (isBlank() && part.isOpen() && port.lane(id) == this) {
             erase();
         }
     }
@@ -395,7 +415,7 @@ public final class ClientLane extends Lane {
         return position() == 1
                 && sessions.isEmpty()
                 && waiting.count() == 0
-                && !isInDoubt()
+                && !awaitsRound()
                 && !port.generations.isPinned(this);
     }
 }

@@ -8,7 +8,6 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,12 @@ final class DurableWaiting {
         this.lane = lane;
         this.ledger = lane.ledger;
         this.context = lane.part.context;
-        this.save = new Chore(context.sweeping::add, this::save);
+        this.save = new Chore(context.sweeping::add, () -> {
+            save();
+            if (!lane.port.savesRequests() && ledger.savedRequests().isEmpty()) {
+                lane.stopSaving();
+            }
+        });
     }
 
     /** Lets the saved requests wait again. They keep their place, and their timeouts start afresh. */
@@ -79,10 +83,10 @@ final class DurableWaiting {
         changed(seq);
     }
 
-    /** A part that has stopped lets go of the requests in its memory, and keeps those in its log as they are. */
+    /** A part that closes its ports lets go of the requests in its memory, and keeps those in its log as they are. */
     void changed(long seq) {
         boolean matters = lane.port.savesRequests() || ledger.savedTerms(seq) != null;
-        if (!matters || !lane.part.isRunning() || (seq >= firstChanged && seq < pastChanged)) {
+        if (!matters || !lane.part.isOpen() || (seq >= firstChanged && seq < pastChanged)) {
             return;
         }
         if (seq != pastChanged) {
@@ -110,10 +114,22 @@ final class DurableWaiting {
         return true;
     }
 
-    /** Takes all requests out of the log. Those in memory wait on. */
-    void unsave() {
-        firstChanged = pastChanged;
-        List.copyOf(ledger.savedRequests()).forEach(run -> write(run.firstSeq(), run.lastSeq(), null));
+    /** At a port that saves none, lets the first request hold the client's place in a successor, for the time that it has left. */
+    boolean saveFirst() {
+        long seq = lane.position();
+        Request first = lane.waiting.get(seq);
+        if (first == null || !lane.isFree() || first.expired || ledger.savedTerms(seq) != null) {
+            return true;
+        }
+        if (context.journal.isFull()) {
+            return false;
+        }
+        PortSession last = first.sessions().getLast();
+        long timeoutNanos = first.sessions().size() == 1
+                ? first.nanosLeft(context.nowNanos)
+                : lane.timeouts.timeoutNanos(last, first);
+        write(seq, seq, new Effect.Terms(timeoutNanos, last.ticket(), first.value));
+        return true;
     }
 
     void save() {
@@ -180,7 +196,7 @@ final class DurableWaiting {
     /** Makes the lane's ticket and the stamp in the log agree. A restored request keeps its stamp, and any other its ticket. */
     private void alignPlace() {
         Effect.Since restored = restoredPlace();
-        if (!lane.isFree() || lane.isHeld() || !lane.part.isRunning() || !lane.port.store.holds(ledger)) {
+        if (!lane.isFree() || lane.isHeld() || !lane.part.isOpen() || !lane.port.store.holds(ledger)) {
             return;
         }
         LogicalClock clock = lane.part.clock;
@@ -230,6 +246,10 @@ final class DurableWaiting {
             return null;
         }
         PortSession last = request.sessions().getLast();
+        if (!lane.port.savesRequests() && !last.isDetached()) {
+            // It was inherited, and its client is back. It must not outlive that client at a failover.
+            return null;
+        }
         return new Effect.Terms(lane.timeouts.timeoutNanos(last, request), last.ticket(), request.value);
     }
 

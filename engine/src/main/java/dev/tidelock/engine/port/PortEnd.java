@@ -81,26 +81,13 @@ public final class PortEnd extends OwnEnd {
         return savingPorts.contains(definition);
     }
 
-    @Override
-    public boolean awaitsReturns() {
-        return region.part.store.awaitsReturns() && canBeReason();
-    }
-
     /** See {@link Admin#saveRequestsAt}. */
-    public boolean saveForSuccessor() {
+    public boolean saveForSuccessor(boolean all) {
         if (canBeReason()) {
             return true;
         }
-        savesForSuccessor = true;
-        return lanes().stream().allMatch(ClientLane::saveAll);
-    }
-
-    /** See {@link Admin#unsaveRequests}. */
-    public void saveOnlyForItself() {
-        if (!canBeReason()) {
-            savesForSuccessor = false;
-            lanes().forEach(ClientLane::unsave);
-        }
+        savesForSuccessor = all;
+        return lanes().stream().allMatch(ClientLane::saveForSuccessor);
     }
 
     /** Null if a new client can have a lane. */
@@ -152,7 +139,7 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public boolean isBlocked() {
-        return recovering || awaitsReturns() || super.isBlocked();
+        return recovering || super.isBlocked();
     }
 
     @Override

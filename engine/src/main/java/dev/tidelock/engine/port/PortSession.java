@@ -170,7 +170,7 @@ public final class PortSession implements Session {
         ClientLane open = lane;
         if (open != null) {
             withdrawAll(open);
-            open.whenNotHeld(() -> {
+            open.whenErasable(() -> {
                 if (lane != null) {
                     open.port.generations.end(open);
                     open.forget();

@@ -303,6 +303,9 @@ final class Timeouts implements Overdue {
         if (request.seq < lane.cursor || lane.port.recovering) {
             return "its step is in doubt";
         }
+        if (lane.part.isPaused()) {
+            return ClientLane.BEING_CHANGED;
+        }
         return lane.kept.hasRoomForTimeout()
                 ? "an earlier seq is still waiting"
                 : "the shard has no memory to keep another refusal for this client; say done";

@@ -58,15 +58,15 @@ public final class Waiting {
         return requests.end();
     }
 
-    /** The puts are in the log from now on. */
-    void countAsSaved() {
+    /** Says whether the puts are in the log from now on. */
+    void countAsSaved(boolean inLog) {
         List<Value> values = LongStream.range(requests.start(), requests.end())
                 .mapToObj(requests::get)
                 .map(request -> request == null ? null : request.value)
                 .filter(Objects::nonNull)
                 .toList();
         values.forEach(value -> weigh(value, -1));
-        saved = true;
+        saved = inLog;
         values.forEach(value -> weigh(value, 1));
     }
 

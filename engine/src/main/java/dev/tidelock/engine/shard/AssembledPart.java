@@ -3,7 +3,6 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
@@ -21,7 +20,6 @@ import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Stage;
-import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -56,7 +54,6 @@ final class AssembledPart {
     private final Supplier<Boolean> hasReasons =
             Suppliers.memoize(() -> ports.values().stream().anyMatch(PortEnd::canBeReason));
     private final Buffers buffers;
-    private Timers.@Nullable Timer returnTime;
 
     AssembledPart(LivePart live, Quarters quarters) {
         this.live = live;
@@ -80,11 +77,8 @@ final class AssembledPart {
         store.pledges().forEach(pledge -> region(pledge.round().region()).commit.recover(pledge));
         store.commits().forEach(commit -> region(commit.round().region()).commit.recover(commit));
         live.clock.onJump(() -> forEachClient(ClientLane::saveChanges));
-        if (live.isRunning()) {
+        if (live.isOpen()) {
             forEachClient(ClientLane::start);
-        }
-        if (store.awaitsReturns()) {
-            startReturnTime();
         }
         live.noteActivity();
     }
@@ -126,50 +120,27 @@ final class AssembledPart {
         if (stage == Stage.FROZEN || stage == Stage.LEFT) {
             live.clock.save();
         }
+        boolean wasOpen = live.isOpen();
         live.write(new Effect.Enter(stage));
-        if (stage == Stage.RUNNING) {
-            forEachClient(ClientLane::start);
-        } else {
+        if (!live.isRunning()) {
             regions.values().forEach(region -> region.commit.stop());
+        }
+        if (!live.isOpen()) {
             forEachClient(ClientLane::stop);
+        } else if (live.isRunning()) {
+            forEachClient(wasOpen ? ClientLane::endPause : ClientLane::start);
         }
         ends.forEach(LiveEnd::changed);
         // A fragment with no ends of its own may have been offered a step while it was frozen.
         searchAgain();
     }
 
-    void unsaveRequests() {
-        if (live.isAlive()) {
-            ports.values().forEach(PortEnd::saveOnlyForItself);
-        }
+    boolean saveRequestsAt(Set<String> names) {
+        return ports.values().stream().allMatch(port -> port.saveForSuccessor(names.contains(port.definition.name())));
     }
 
     boolean canBeReason() {
         return hasReasons.get();
-    }
-
-    boolean awaitReturns() {
-        if (store.stage() == Stage.FROZEN
-                && live.isAlive()
-                && ports.values().stream().anyMatch(PortEnd::canBeReason)) {
-            live.write(new Effect.Returns(true));
-            startReturnTime();
-        }
-        return returnTime != null;
-    }
-
-    /** Each leader gives the whole time, since what its predecessor collected may not have been saved. */
-    private void startReturnTime() {
-        if (returnTime != null) {
-            returnTime.cancel();
-        }
-        returnTime = live.context.timers.after(Admin.RETURN_TIME.toNanos(), () -> {
-            returnTime = null;
-            if (live.isAlive()) {
-                live.write(new Effect.Returns(false));
-                ports.values().forEach(LiveEnd::changed);
-            }
-        });
     }
 
     void searchAgain() {

@@ -79,8 +79,8 @@ public final class CommittedState implements ShardState {
         Part part = stored.part();
         StoredPart.State state = switch (stored.stage()) {
             case RUNNING -> StoredPart.State.RUNNING;
-            case FROZEN -> StoredPart.State.FROZEN;
-            case FILLING, LEFT, DISCARDED -> StoredPart.State.IDLE;
+            case PAUSED, FROZEN -> StoredPart.State.FROZEN;
+            case FILLING, STOCKED, LEFT, DISCARDED -> StoredPart.State.IDLE;
         };
         return new StoredPart(
                 part.connector(),

@@ -3,7 +3,6 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Obstacle;
-import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.buffer.BufferEnd;
@@ -111,11 +110,6 @@ final class Inspection {
     }
 
     private static Explanation.Cause cause(LiveEnd end) {
-        if (end.awaitsReturns()) {
-            String text = "%s only collects requests for %d s, since the connector has just begun to run again"
-                    .formatted(end.definition.name(), Admin.RETURN_TIME.toSeconds());
-            return new Explanation.Cause(Explanation.Kind.STRUCTURE, end.piece.shard(), text);
-        }
         return new Explanation.Cause(causeKind(end), end.piece.shard(), end.definition.name());
     }
 

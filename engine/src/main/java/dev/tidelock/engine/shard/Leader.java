@@ -37,8 +37,14 @@ final class Leader implements Engine {
 
     @Override
     public Session open(String connector, String port, String client, Opening opening, Caller caller) {
-        PortSession session = new PortSession(context, caller);
         PortEnd end = parts.port(connector, port);
+        Session parked = end == null
+                ? parts.park(connector, port, caller, () -> open(connector, port, client, opening, caller))
+                : null;
+        if (parked != null) {
+            return parked;
+        }
+        PortSession session = new PortSession(context, caller);
         if (end == null && parts.isAsleep(connector)) {
             session.fail(
                     Problem.TOO_MANY,

@@ -11,6 +11,7 @@ import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Shipment;
@@ -28,6 +29,7 @@ import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.part.Whereabouts;
 import dev.tidelock.engine.port.ClosedSession;
+import dev.tidelock.engine.port.ParkedSessions;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Bundling;
@@ -48,11 +50,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The deployments on one leader: adds and removes them, and passes each what its neighbours say. */
@@ -70,6 +72,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     private final Quarters quarters;
     private final Arrivals arrivals;
     private final Moves moves;
+    private final ParkedSessions parked;
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
     private final Queue<Unbundled> unbundled = new ArrayDeque<>();
@@ -79,12 +82,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         context = new Context(store, term, nowNanos, this);
         budget = new Budget(context);
         arrivals = new Arrivals(context.journal, this::start);
+        parked = new ParkedSessions(context);
         moves = new Moves(context, this);
         for (PartStore part : store.parts()) {
             if (moves.recover(part)) {
                 continue;
             }
-            if (part.stage() == Stage.FILLING) {
+            if (part.stage().isIncomplete()) {
                 arrivals.recover(part);
             } else {
                 add(part);
@@ -97,11 +101,19 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     PortEnd port(String connector, String port) {
         // The latest first: a shard that was put back from a backup may still run an earlier one.
         for (AssembledPart part : byConnector.getOrDefault(connector, List.of()).reversed()) {
-            if (part.live.isRunning()) {
+            if (part.live.isOpen()) {
                 return part.port(port);
             }
         }
         return null;
+    }
+
+    /** Null unless a new part with that port waits for its clients' state. */
+    @Nullable
+    Session park(String connector, String port, Caller caller, Supplier<Session> opener) {
+        return arrivals.awaitingClients(connector, port)
+                .map(part -> parked.park(part.deployment(), caller, opener))
+                .orElse(null);
     }
 
     boolean isAsleep(String connector) {
@@ -149,6 +161,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         AssembledPart part = add(store);
         keepLinks();
         part.live.whereabouts.neighbours().forEach(part::greet);
+        parked.release(part.live.deployment());
     }
 
     @Override
@@ -192,9 +205,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public boolean saveRequestsAt(long deployment, Set<String> ports) {
         AssembledPart part = parts.get(deployment);
-        return part == null
-                || !part.live.isRunning()
-                || ports.stream().map(part::port).filter(Objects::nonNull).allMatch(PortEnd::saveForSuccessor);
+        return part == null || !part.live.isOpen() || part.saveRequestsAt(ports);
     }
 
     @Override
@@ -203,18 +214,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void unsaveRequests(long deployment) {
-        change(deployment, () -> {}, AssembledPart::unsaveRequests);
+    public void pause(long deployment, Runnable saved) {
+        change(deployment, saved, part -> {
+            if (part.live.isRunning()) {
+                part.enter(Stage.PAUSED);
+            }
+        });
     }
 
     boolean canBeReason(String connector) {
         return byConnector.getOrDefault(connector, List.of()).stream().anyMatch(AssembledPart::canBeReason);
-    }
-
-    @Override
-    public boolean awaitReturns(long deployment) {
-        AssembledPart part = parts.get(deployment);
-        return part != null && part.awaitReturns();
     }
 
     @Override
@@ -233,9 +242,9 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public boolean export(long deployment, List<Move> moves, Consumer<Shipment> saved) {
+    public boolean export(long deployment, List<Move> moves, Portion portion, Consumer<Shipment> saved) {
         AssembledPart part = parts.get(deployment);
-        Shipment shipment = part == null ? null : Stocks.export(part.store, moves);
+        Shipment shipment = part == null ? null : Stocks.export(part.store, moves, portion);
         if (shipment != null) {
             context.afterCommit(() -> saved.accept(shipment));
         }
@@ -306,6 +315,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void remove(long deployment, Runnable saved) {
         arrivals.remove(deployment);
+        parked.release(deployment);
         moves.remove(deployment);
         change(deployment, saved, this::remove);
     }

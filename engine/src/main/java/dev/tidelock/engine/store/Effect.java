@@ -60,7 +60,7 @@ public sealed interface Effect {
     /** The part has decided so many steps in all, on this shard and those that it has moved from. */
     record Steps(long count) implements Effect {}
 
-    /** Whether the part has yet to give {@linkplain dev.tidelock.engine.Admin#awaitReturns its clients their time}. */
+    /** Only release 0.3 wrote it, for a wait at the end of a change. It changes nothing. */
     record Returns(boolean awaited) implements Effect {}
 
     record AddClient(int end, int lane, String name, long done) implements Effect {}

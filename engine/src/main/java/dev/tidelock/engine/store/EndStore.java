@@ -65,6 +65,10 @@ public final class EndStore {
         return first != null && first.lane() == lane ? first : requireNonNull(ledgers.get(lane));
     }
 
+    public boolean hasLedger(int lane) {
+        return ledgers.containsKey(lane);
+    }
+
     /** Whether this is a port, and that is the next operation of one of its clients. */
     public boolean isNext(int lane, long seq) {
         Ledger ledger = ledgers.get(lane);
@@ -117,10 +121,8 @@ public final class EndStore {
     void describe(long firstIndex, boolean bundled, Consumer<Effect> out) {
         switch (end.kind()) {
             case PUT, TAKE -> {
-                ledgers().forEach(ledger -> describe(ledger, bundled, out));
-                if (generations != null) {
-                    generations.describe(out);
-                }
+                ledgers().forEach(ledger -> describeOutcomes(ledger, bundled, out));
+                describeRequestsAndGenerations(out);
             }
             case PUSH, POP -> {
                 out.accept(new Effect.Restart(index, firstIndex));
@@ -132,7 +134,14 @@ public final class EndStore {
         }
     }
 
-    private void describe(Ledger ledger, boolean bundled, Consumer<Effect> out) {
+    /** A port's {@link dev.tidelock.engine.Portion#STOCK}. A client that has settled nothing may yet go, so it is left out. */
+    public void describeOutcomes(Consumer<Effect> out) {
+        ledgers().stream()
+                .filter(ledger -> ledger.nextSeq() > 1)
+                .forEach(ledger -> describeOutcomes(ledger, false, out));
+    }
+
+    private void describeOutcomes(Ledger ledger, boolean bundled, Consumer<Effect> out) {
         long lastLeftOut = bundled ? ledger.nextSeq() - 1 - ledger.looseOutcomes() : ledger.done();
         out.accept(new Effect.AddClient(index, ledger.lane(), ledger.client(), lastLeftOut));
         if (bundled) {
@@ -141,8 +150,24 @@ public final class EndStore {
         for (long seq = lastLeftOut + 1; seq < ledger.nextSeq(); seq++) {
             out.accept(ledger.outcome(seq));
         }
-        ledger.savedRequests().forEach(out);
-        ledger.savedPlace().ifPresent(out);
+    }
+
+    /** A port's {@link dev.tidelock.engine.Portion#CLIENTS}. */
+    public void describeClients(Consumer<Effect> out) {
+        ledgers()
+                .forEach(ledger ->
+                        out.accept(new Effect.AddClient(index, ledger.lane(), ledger.client(), ledger.done())));
+        describeRequestsAndGenerations(out);
+    }
+
+    private void describeRequestsAndGenerations(Consumer<Effect> out) {
+        for (Ledger ledger : ledgers()) {
+            ledger.savedRequests().forEach(out);
+            ledger.savedPlace().ifPresent(out);
+        }
+        if (generations != null) {
+            generations.describe(out);
+        }
     }
 
     void add(int lane, String client, long done) {

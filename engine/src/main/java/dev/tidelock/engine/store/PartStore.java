@@ -35,7 +35,6 @@ public final class PartStore {
     private Stage stage = Stage.RUNNING;
     private long steps;
     private long timeNanos;
-    private boolean awaitsReturns;
 
     private record Coordinator(int region, int shard) {
         static Coordinator of(RoundId round) {
@@ -71,10 +70,6 @@ public final class PartStore {
 
     public long steps() {
         return steps;
-    }
-
-    public boolean awaitsReturns() {
-        return awaitsReturns;
     }
 
     /** Of the connector's parts that have moved or may. */
@@ -136,7 +131,7 @@ public final class PartStore {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
             case Effect.Steps counted -> steps = counted.count();
-            case Effect.Returns returns -> awaitsReturns = returns.awaited();
+            case Effect.Returns _ -> {}
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
             case Effect.Bundle bundle ->
                 ends.get(bundle.end()).ledger(bundle.lane()).bundle(bundle);
@@ -207,9 +202,6 @@ public final class PartStore {
         Consumer<Effect> out = runs.get();
         if (steps > 0) {
             out.accept(new Effect.Steps(steps));
-        }
-        if (awaitsReturns) {
-            out.accept(new Effect.Returns(true));
         }
         if (timeNanos != 0) {
             out.accept(new Effect.Time(timeNanos));

@@ -66,8 +66,8 @@ public final class Store {
                 selected = null;
             }
             case Effect.Enter enter -> {
-                installs += enter.stage() == Stage.RUNNING
-                                && requireNonNull(selected).stage() == Stage.FILLING
+                installs += !enter.stage().isIncomplete()
+                                && requireNonNull(selected).stage().isIncomplete()
                         ? 1
                         : 0;
                 requireNonNull(selected).apply(effect);

@@ -61,7 +61,11 @@ final class Samples {
     }
 
     private static List<Effect> pauseEffects() {
-        return List.of(new Effect.Since(IN, 0, 43, -7_000_000_000L, true), new Effect.Time(9_000_000_000L));
+        return List.of(
+                new Effect.Since(IN, 0, 43, -7_000_000_000L, true),
+                new Effect.Time(9_000_000_000L),
+                new Effect.Enter(Stage.STOCKED),
+                new Effect.Enter(Stage.PAUSED));
     }
 
     private static List<Effect> generationEffects() {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
@@ -31,7 +32,10 @@ final class Comparison {
             PartReport.EndReport end = part.ends().get(index);
             if (end.kind() != End.Kind.PUSH) {
                 Move move = Move.whole(new Stock(end.kind(), end.name(), end.waiting(), 0, 0), index);
-                checkState(leader.export(deployment, List.of(move), shipments::add), "%s is not there", end.name());
+                checkState(
+                        leader.export(deployment, List.of(move), Portion.ALL, shipments::add),
+                        "%s is not there",
+                        end.name());
             }
         }
         leader.count(deployment, _ -> {

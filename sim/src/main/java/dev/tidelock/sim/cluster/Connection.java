@@ -10,6 +10,7 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.port.PortSession;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
@@ -45,6 +46,12 @@ final class Connection implements Caller {
 
     private final List<Conflict> conflictsSent = new ArrayList<>();
 
+    private final long madeNanos;
+
+    /** A parked session's requests are saved only as it opens. */
+    private final List<Runnable> onceOpened = new ArrayList<>();
+
+    private boolean opened;
     private @Nullable Session session;
     private long generation;
     private boolean closed;
@@ -57,6 +64,7 @@ final class Connection implements Caller {
         this.name = client.name();
         this.life = client.life();
         this.leader = leader;
+        this.madeNanos = world.clock.nanos();
         this.out = new Pipe(world.clock, client.random, Clock.MILLISECOND);
         this.in = new Pipe(world.clock, client.random, Clock.MILLISECOND);
         leader.onEnd(() -> hear(() -> client.drop(this, 0)));
@@ -109,8 +117,15 @@ final class Connection implements Caller {
 
     private void afterNextRecord(Runnable work) {
         leader.afterNextRecord(() -> {
-            if (endedNanos == Long.MAX_VALUE) {
-                work.run();
+            Runnable unlessEnded = () -> {
+                if (endedNanos == Long.MAX_VALUE) {
+                    work.run();
+                }
+            };
+            if (opened || session instanceof PortSession) {
+                unlessEnded.run();
+            } else {
+                onceOpened.add(unlessEnded);
             }
         });
     }
@@ -161,6 +176,11 @@ final class Connection implements Caller {
     @Override
     public void opened(Operation operation, long nextSeq, long done) {
         checkState(operation == client.port.operation(), "%s opened as %s", client.port, operation);
+        opened = true;
+        if (!onceOpened.isEmpty()) {
+            world.count("request is parked");
+        }
+        onceOpened.forEach(Runnable::run);
         hear(() -> client.opened(this, generation, nextSeq, done));
     }
 
@@ -205,6 +225,10 @@ final class Connection implements Caller {
     /** A client never ends its own session, however late its earlier attempts to resume arrive. */
     @Override
     public void failed(Problem problem, String message) {
+        checkState(
+                problem != Problem.NO_SUCH_PORT || !world.operator.hasKeptPortsOpenSince(madeNanos),
+                "a change has turned %s away",
+                name);
         endedNanos = Math.min(endedNanos, world.clock.nanos());
         hear(() -> {
             checkState(problem == Problem.NO_SUCH_PORT, "%s was told %s: %s", name, problem, message);

@@ -1,13 +1,17 @@
 package dev.tidelock.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Connector;
@@ -38,11 +42,13 @@ final class Operator {
     /** Sends each piece in a delivery of its own, so that faults fall between them. */
     private final class Installation {
         private final Part part;
+        private final Portion portion;
         private final List<ByteString> pieces;
         private int attempt;
         private int number;
 
-        Installation(Part part, List<ByteString> pieces) {
+        Installation(Part part, Portion portion, List<ByteString> pieces) {
+            this.portion = portion;
             this.part = part;
             this.pieces = pieces;
         }
@@ -53,6 +59,7 @@ final class Operator {
                     attempt,
                     number,
                     number == 0 ? asSent(part) : null,
+                    portion,
                     pieces.isEmpty() ? List.of() : List.of(pieces.get(number)),
                     number + 1 >= pieces.size());
             admin.install(delivery, receipt -> {
@@ -74,6 +81,10 @@ final class Operator {
     private final Relocator relocator;
     private Plan plan;
     private boolean busy;
+    private long openSinceNanos = Long.MAX_VALUE;
+
+    /** Those of both plans, while clients may reach either. */
+    private Set<String> savingPorts;
 
     Operator(World world, Scenario scenario, SplittableRandom random) {
         this.world = world;
@@ -81,6 +92,7 @@ final class Operator {
         this.random = random;
         this.relocator = new Relocator(world, this, random);
         this.plan = scenario.plan();
+        this.savingPorts = savingPorts(plan);
     }
 
     /** The plan by which clients find their ports. */
@@ -97,19 +109,29 @@ final class Operator {
         return relocator.shardOf(deployment(), origin);
     }
 
+    boolean savesRequestsAt(String port) {
+        return savingPorts.contains(port);
+    }
+
+    /** Whether a change had begun by then, and has yet to close the old ports. */
+    boolean hasKeptPortsOpenSince(long nanos) {
+        return openSinceNanos < nanos;
+    }
+
     boolean isBusy() {
         return busy;
     }
 
     void deploy() {
         busy = true;
-        install(plan, Map.of(), () -> busy = false);
+        install(plan, Portion.ALL, Map.of(), () -> busy = false);
     }
 
     void redeploy() {
         if (!busy) {
             busy = true;
-            freeze(world.clock.nanos() + DRAIN_PATIENCE_NANOS);
+            openSinceNanos = world.clock.nanos();
+            pause(world.clock.nanos() + DRAIN_PATIENCE_NANOS);
         }
     }
 
@@ -120,16 +142,16 @@ final class Operator {
         }
     }
 
-    private void freeze(long deadlineNanos) {
-        Order<Boolean> freeze = (admin, part, answer) -> {
+    private void pause(long deadlineNanos) {
+        Order<Boolean> pause = (admin, part, answer) -> {
             boolean drained = admin.report().stream().allMatch(PartReport::drained);
-            admin.freeze(part.deployment(), true, () -> answer.accept(drained));
+            admin.pause(part.deployment(), () -> answer.accept(drained));
         };
-        order(plan, freeze, drained -> {
+        order(plan, pause, drained -> {
             if (!drained.contains(false)) {
                 count();
             } else if (world.clock.nanos() < deadlineNanos) {
-                freeze(deadlineNanos);
+                pause(deadlineNanos);
             } else {
                 thaw();
             }
@@ -141,61 +163,97 @@ final class Operator {
         order(plan, count, counts -> {
             Plan next = scenario.placeAgain(deployment() + 1, random);
             if (keepsEverything(next, counts.stream().flatMap(List::stream).toList())) {
-                export(next, counts, new TreeMap<>());
+                send(plan, next, Portion.STOCK, counts, new TreeMap<>(), () -> switchOver(next));
             } else {
                 thaw();
             }
         });
     }
 
-    /** Gathers the pieces for one new part after the other. */
-    private void export(Plan next, List<List<Stock>> counts, Map<Integer, List<ByteString>> pieces) {
+    /** Gathers the pieces for one new part after the other, and then installs them. */
+    private void send(
+            Plan old,
+            Plan next,
+            Portion portion,
+            List<List<Stock>> counts,
+            Map<Integer, List<ByteString>> pieces,
+            Runnable then) {
         if (pieces.size() == next.parts().size()) {
-            replace(next, pieces);
+            install(next, portion, pieces, then);
             return;
         }
         Part heir = next.parts().get(pieces.size());
-        // An order may still be on its way when the plan has changed.
-        List<Part> old = plan.parts();
         Order<Shipment> export = (admin, part, answer) -> {
-            List<Move> moves = counts.get(old.indexOf(part)).stream()
-                    .map(stock -> Move.whole(stock, end(heir, stock)))
-                    .filter(move -> move.end() != Move.NO_END)
-                    .toList();
             // A deposed leader may not have seen the part drain. It never answers, and another is asked.
-            var _ = admin.export(part.deployment(), moves, answer);
+            var _ = admin.export(
+                    part.deployment(), moves(counts.get(old.parts().indexOf(part)), heir, portion), portion, answer);
         };
-        order(plan, export, shipments -> {
-            List<ByteString> records = new ArrayList<>();
-            for (Shipment shipment : shipments) {
-                while (shipment.hasMore()) {
-                    records.add(shipment.next(Integer.MAX_VALUE));
-                }
-            }
-            pieces.put(heir.shard(), records);
-            export(next, counts, pieces);
+        order(old, export, shipments -> {
+            pieces.put(heir.shard(), records(shipments));
+            send(old, next, portion, counts, pieces, then);
         });
     }
 
-    private void replace(Plan next, Map<Integer, List<ByteString>> pieces) {
+    static List<Move> moves(List<Stock> stocks, Part heir, Portion portion) {
+        return stocks.stream()
+                .filter(stock -> portion != Portion.CLIENTS || stock.kind().port())
+                .map(stock -> Move.whole(stock, end(heir, stock)))
+                .filter(move -> move.end() != Move.NO_END)
+                .toList();
+    }
+
+    static List<ByteString> records(List<Shipment> shipments) {
+        List<ByteString> records = new ArrayList<>();
+        for (Shipment shipment : shipments) {
+            while (shipment.hasMore()) {
+                records.add(shipment.next(Integer.MAX_VALUE));
+            }
+        }
+        return records;
+    }
+
+    static Set<String> savingPorts(Plan of) {
+        return of.parts().stream()
+                .flatMap(part -> requireNonNull(part.savingPorts()).stream())
+                .collect(Collectors.toSet());
+    }
+
+    private void switchOver(Plan next) {
         Plan old = plan;
         plan = next;
-        install(
-                next,
-                pieces,
-                () -> change(
-                        old,
-                        (admin, part, saved) -> admin.remove(part.deployment(), () -> saved.accept(true)),
-                        "redeploy"));
+        openSinceNanos = Long.MAX_VALUE;
+        savingPorts = Sets.intersection(savingPorts(old), savingPorts(next));
+        Order<List<Stock>> freeze = (admin, part, answer) -> {
+            if (admin.saveRequestsAt(part.deployment(), savingPorts(next))) {
+                admin.freeze(part.deployment(), true, () -> {});
+                admin.count(part.deployment(), answer);
+            }
+        };
+        Order<Boolean> remove = (admin, part, saved) -> admin.remove(part.deployment(), () -> saved.accept(true));
+        order(old, freeze, counts -> {
+            savingPorts = savingPorts(next);
+            send(
+                    old,
+                    next,
+                    Portion.CLIENTS,
+                    counts,
+                    new TreeMap<>(),
+                    () -> order(next, Operator::letRun, _ -> change(old, remove, "redeploy")));
+        });
+    }
+
+    private static void letRun(Admin admin, Part part, Consumer<Boolean> saved) {
+        admin.freeze(part.deployment(), false, () -> saved.accept(true));
     }
 
     private void thaw() {
-        change(plan, (admin, part, saved) -> admin.freeze(part.deployment(), false, () -> saved.accept(true)), "thaw");
+        change(plan, Operator::letRun, "thaw");
     }
 
     private void change(Plan of, Order<Boolean> lastOrder, String event) {
         order(of, lastOrder, _ -> {
             world.count(event);
+            openSinceNanos = Long.MAX_VALUE;
             busy = false;
         });
     }
@@ -205,10 +263,11 @@ final class Operator {
         return Json.read(Json.write(part), Part.class);
     }
 
-    private void install(Plan next, Map<Integer, List<ByteString>> pieces, Runnable then) {
+    private void install(Plan next, Portion portion, Map<Integer, List<ByteString>> pieces, Runnable then) {
         Map<Integer, Installation> installations = new HashMap<>();
         Order<Boolean> install = (admin, part, started) -> installations
-                .computeIfAbsent(part.shard(), shard -> new Installation(part, pieces.getOrDefault(shard, List.of())))
+                .computeIfAbsent(
+                        part.shard(), shard -> new Installation(part, portion, pieces.getOrDefault(shard, List.of())))
                 .deliver(admin, started);
         order(next, install, _ -> then.run());
     }

@@ -102,8 +102,12 @@ record Scenario(Connector connector, Plan plan) {
 
     /** Places each node on the shard whose number {@code shards} gives for it, or leaves that to the planner. */
     static Scenario placed(Connector connector, Map<String, Integer> shards) {
+        return placed(connector, shards, 1);
+    }
+
+    static Scenario placed(Connector connector, Map<String, Integer> shards, long deployment) {
         int count = shards.values().stream().max(Integer::compare).orElse(0) + 1;
-        return new Scenario(connector, plan(connector, 1, shards, count));
+        return new Scenario(connector, plan(connector, deployment, shards, count));
     }
 
     /** Whether it is meant for early votes. A pledge lasts only while rounds overlap, so those need a steady load. */

@@ -7,7 +7,6 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
-import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Outcome;
@@ -197,7 +196,7 @@ final class Vigil {
     private Optional<PartStore> holder(String port) {
         return world.shards.keySet().stream()
                 .flatMap(shard -> world.auditor.saved(shard).parts().stream())
-                .filter(part -> part.stage() != Stage.FILLING && world.auditor.isOwner(part))
+                .filter(part -> !part.stage().isIncomplete() && world.auditor.isOwner(part))
                 .filter(part -> end(part, port).isPresent())
                 .max(Comparator.comparingLong(part -> part.part().deployment()));
     }

@@ -58,8 +58,7 @@ final class World {
     }
 
     boolean savesRequestsAt(String port) {
-        return operator.plan().parts().stream()
-                .anyMatch(part -> requireNonNull(part.savingPorts()).contains(port));
+        return operator.savesRequestsAt(port);
     }
 
     Value newItem() {

@@ -19,14 +19,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Real engines for scripted tests. A frame and a commit each take one tick of a millisecond, and nothing is random. */
 final class Lockstep {
-    private final Plan plan;
+    private Plan plan;
     private final Map<String, Integer> portShards;
     private final Map<Integer, ShardState> logs = new TreeMap<>();
     /** The engines to which frames and clients go. */
@@ -34,6 +37,10 @@ final class Lockstep {
 
     /** For the terms to come. */
     Quarters quarters = Quarters.ENDLESS;
+
+    /** If it is set, each later leader's clock has a random origin and rate. */
+    @Nullable
+    SplittableRandom clocks;
 
     private long terms;
     private long millis;
@@ -66,6 +73,11 @@ final class Lockstep {
         /** How far the processor's clock moves each time that it is read. */
         long nanosPerReading;
 
+        /** How much too fast its clock runs. */
+        long driftPerMillion = clocks == null ? 0 : clocks.nextInt(-500, 500);
+
+        private final long originNanos = clocks == null ? 0 : clocks.nextLong() / 8;
+
         /** Its jobs run only when a test says so. */
         boolean jobsHeld;
 
@@ -86,7 +98,7 @@ final class Lockstep {
         private Host(int shard) {
             this.shard = shard;
             this.log = requireNonNull(logs.get(shard));
-            this.engine = log.lead(++terms, millis * Clock.MILLISECOND, quarters);
+            this.engine = log.lead(++terms, nowNanos(), quarters);
             engine.attach(machine);
         }
 
@@ -99,6 +111,10 @@ final class Lockstep {
                 jobs.peek().run(_ -> false);
                 jobs.remove().finish();
             }
+        }
+
+        private long nowNanos() {
+            return originNanos + millis * (Clock.MILLISECOND + driftPerMillion);
         }
 
         private void takeTurn() {
@@ -116,7 +132,7 @@ final class Lockstep {
             if (!jobsHeld) {
                 runJobs();
             }
-            Turn turn = engine.turn(millis * Clock.MILLISECOND);
+            Turn turn = engine.turn(nowNanos());
             if (turn.record() != null) {
                 uncommitted.add(new Unsaved(turn, millis + saveMillis));
             }
@@ -151,7 +167,7 @@ final class Lockstep {
      * @param placement such as {@code "a=0 b=1"}
      */
     Lockstep(String definition, String placement) {
-        this(Scenario.compile(definition), shards(placement));
+        this(Scenario.compile(definition), parse(placement));
     }
 
     Lockstep(Connector connector, Map<String, Integer> shards) {
@@ -161,7 +177,7 @@ final class Lockstep {
     /** As release 0.1 stored it. */
     static Lockstep withoutSavingPorts(String definition, String placement) {
         return new Lockstep(
-                Scenario.placed(Scenario.compile(definition), shards(placement)).plan(),
+                Scenario.placed(Scenario.compile(definition), parse(placement)).plan(),
                 part -> new Part(
                         part.connector(), part.deployment(), part.shard(), part.fragments(), part.buffers(), null));
     }
@@ -177,7 +193,7 @@ final class Lockstep {
         run(50);
     }
 
-    private static Map<String, Integer> shards(String placement) {
+    private static Map<String, Integer> parse(String placement) {
         Map<String, Integer> shards = new TreeMap<>();
         if (!placement.isEmpty()) {
             Splitter.on(' ')
@@ -197,6 +213,30 @@ final class Lockstep {
         logs.put(shard, CommittedState.empty(shard));
         elect(shard);
         return host(shard);
+    }
+
+    Set<Integer> shards() {
+        return hosts.keySet();
+    }
+
+    /** Plans a change, of which nothing is done yet. */
+    Change change(String definition, String placement) {
+        Plan next = Scenario.placed(
+                        Scenario.compile(definition),
+                        parse(placement),
+                        plan.parts().getFirst().deployment() + 1)
+                .plan();
+        next.parts().stream()
+                .map(Part::shard)
+                .filter(shard -> !hosts.containsKey(shard))
+                .forEach(this::addShard);
+        return new Change(this, plan, next);
+    }
+
+    /** Has clients go by that plan from now on. */
+    void follow(Plan next) {
+        plan = next;
+        portShards.putAll(next.portShards());
     }
 
     /** Begins to move the first part. */

@@ -31,6 +31,7 @@ class SimulationTest {
                         "move is called off too late",
                         "redeploy",
                         "replaced client is kept out",
+                        "request is parked",
                         "saved request is served",
                         "thaw")
                 .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());

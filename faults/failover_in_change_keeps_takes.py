@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""A take that came during a change counts, though the leader changes as the connector runs again (W1, S6, B3).
+"""A take that comes during a change is saved, so it outlives its server (W1, S6, B3).
 
-promises.md: such a request "is saved once that runs again. So for the last 2 s of a change, these ports only collect
-requests and withdrawals". Readers behind a `lossy` each send a take while the connector stands still, and a put comes
-1 s later. When the connector runs again, its server is stopped (`--fault`), `--after` s into those 2 s. Each take must
-get the item. With `--control` no server is stopped.
+Readers behind a `lossy` each send a take to the connector's leader while the connector stands still. That server is
+stopped (`--fault`) 1 s later, and a put comes through another. The readers come back only after the change, and each
+must find that its take got the item. With `--control` no server is stopped.
 """
 
 import time
@@ -18,7 +17,7 @@ BODY = f"(in, out[1..{READERS}], jobs, done) {{ fifo<1000>(jobs, done) for i = 1
 
 
 def case() -> Verdict:
-    args = options(fault=("kill", "terminate"), after=0.0, rtt=120, megabytes=15, control=False)
+    args = options(fault=("kill", "terminate"), rtt=120, megabytes=25, control=False)
     with Sites("--rtt", ",".join(f"{pair}={args.rtt}ms" for pair in ("a-b", "a-c", "b-c")), heap="1g") as c:
         c.await_health()
         via = c.index(c.call("status", {}).body["catalog"]["leader"])
@@ -38,17 +37,15 @@ def case() -> Verdict:
         require(until(stands_still, 15, 0.02), "no change")
         time.sleep(0.2)
         sent = now()
-        takes = [c.ask((via, third)[i % 2], f"feed/out[{i}]", 1, 40) for i in range(1, READERS + 1)]
+        takes = [c.ask(home, f"feed/out[{i}]", 1, 40) for i in range(1, READERS + 1)]
         time.sleep(1)
-        first = c.ask(via, "feed/in", 1, 40, "first")
-        require(until(lambda: not stands_still(), 25, 0.02), "the connector did not run again")
-        time.sleep(args.after)
-        require(not first.done(), "the change was over too soon")
-        say(f"the connector ran again {now() - sent - args.after:.1f} s after the takes were sent")
+        require(stands_still() and not any(take.done() for take in takes), "the change was over too soon")
         if not args.control:
             c.stop(home, args.fault)
+        first = c.ask(via, "feed/in", 1, 40, "first")
         put_at, end = first.result().check().at, changed.result().check().at
         say(f"the put completed at {put_at - sent:.1f} s, and the change at {end - sent:.1f} s")
+        takes = [c.ask(third, f"feed/out[{i}]", 1, 40) for i in range(1, READERS + 1)]
         time.sleep(1)
         c.ask(via, "feed/in", 2, 40, "second").result().check()
         late = sum(take.result().check().value != "first" for take in takes)

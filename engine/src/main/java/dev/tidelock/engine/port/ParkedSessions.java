@@ -1,0 +1,197 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's sessions that have reached a new part before {@linkplain dev.tidelock.engine.Portion#CLIENTS its clients' state}.
+ * Their calls are queued, and made as the part opens. So they follow what the old part saved, and precede the new part's first step.
+ */
+public final class ParkedSessions {
+    private static final long MOST_BYTES = 8 << 20;
+    private static final int SESSION_BYTES = 1024;
+    private static final int CALL_BYTES = 48;
+
+    /** How long past its timeout a request may wait for its answer. */
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(1);
+
+    private final Context context;
+    private final Set<Parked> parked = new LinkedHashSet<>();
+    private long parkedBytes;
+
+    public ParkedSessions(Context context) {
+        this.context = context;
+    }
+
+    /** The opener makes the real session once this one is released. */
+    public Session park(long deployment, Caller caller, Supplier<Session> opener) {
+        Parked session = new Parked(deployment, caller, opener);
+        parked.add(session);
+        session.call(SESSION_BYTES, _ -> {});
+        return session;
+    }
+
+    /** The deployment's part has opened, or has been removed. */
+    public void release(long deployment) {
+        parked.stream()
+                .filter(session -> session.deployment == deployment)
+                .toList()
+                .forEach(Parked::open);
+    }
+
+    private final class Parked implements Session {
+        private final long deployment;
+        private final Caller caller;
+        private final Supplier<Session> opener;
+        private final List<Consumer<Session>> calls = new ArrayList<>();
+        private long bytes;
+        private boolean closed;
+        private long shortestTimeoutNanos = LONGEST_TIMEOUT_NANOS;
+        private Timers.@Nullable Timer expiry;
+        private @Nullable Session opened;
+
+        Parked(long deployment, Caller caller, Supplier<Session> opener) {
+            this.deployment = deployment;
+            this.caller = caller;
+            this.opener = opener;
+        }
+
+        @Override
+        public void put(long seq, Value value, long timeoutNanos) {
+            if (opened != null) {
+                opened.put(seq, value, timeoutNanos);
+            } else {
+                expireAfter(timeoutNanos);
+                call(value.heapBytes(), session -> session.put(seq, value, timeoutNanos));
+            }
+        }
+
+        @Override
+        public void take(long seq, long timeoutNanos) {
+            if (opened != null) {
+                opened.take(seq, timeoutNanos);
+            } else {
+                expireAfter(timeoutNanos);
+                call(0, session -> session.take(seq, timeoutNanos));
+            }
+        }
+
+        @Override
+        public void identify(long ticket) {
+            call(0, session -> session.identify(ticket));
+        }
+
+        @Override
+        public void withdraw(long seq) {
+            call(0, session -> session.withdraw(seq));
+        }
+
+        @Override
+        public void waited(long seq, long waitedNanos) {
+            call(0, session -> session.waited(seq, waitedNanos));
+        }
+
+        @Override
+        public void recall(long seq) {
+            call(0, session -> session.recall(seq));
+        }
+
+        @Override
+        public void done(long seq) {
+            call(0, session -> session.done(seq));
+        }
+
+        @Override
+        public void cancel() {
+            call(0, Session::cancel);
+        }
+
+        @Override
+        public void forget() {
+            call(0, Session::forget);
+        }
+
+        @Override
+        public void unpin() {
+            call(0, Session::unpin);
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            call(0, Session::close);
+        }
+
+        @Override
+        public void detach() {
+            closed = true;
+            call(0, Session::detach);
+        }
+
+        private void call(int extraBytes, Consumer<Session> call) {
+            if (opened != null) {
+                call.accept(opened);
+            } else if (parked.contains(this)) {
+                calls.add(call);
+                bytes += CALL_BYTES + extraBytes;
+                parkedBytes += CALL_BYTES + extraBytes;
+                // Large sessions give way early, so that a flood of puts leaves room for a take.
+                if (parkedBytes + bytes > MOST_BYTES) {
+                    turnAway();
+                }
+            }
+        }
+
+        private void expireAfter(long timeoutNanos) {
+            if (timeoutNanos < shortestTimeoutNanos && parked.contains(this)) {
+                shortestTimeoutNanos = timeoutNanos;
+                cancelExpiry();
+                expiry = context.timers.after(timeoutNanos + GRACE_NANOS, this::turnAway);
+            }
+        }
+
+        private void open() {
+            Session session = opener.get();
+            calls.forEach(call -> call.accept(session));
+            opened = session;
+            leave();
+        }
+
+        /** None of its calls has been made, so its client repeats them. */
+        private void turnAway() {
+            leave();
+            context.afterCommit(() -> {
+                if (!closed) {
+                    caller.failed(Problem.NO_SUCH_PORT, ClientLane.BEING_CHANGED);
+                }
+            });
+        }
+
+        private void leave() {
+            parked.remove(this);
+            parkedBytes -= bytes;
+            calls.clear();
+            cancelExpiry();
+        }
+
+        private void cancelExpiry() {
+            if (expiry != null) {
+                expiry.cancel();
+            }
+        }
+    }
+}

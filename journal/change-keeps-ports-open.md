@@ -1,0 +1,29 @@
+# A change keeps its ports open
+
+**Problem.** A frozen part turned requests away, and [the new one waited 2 s for them](change-forgets-arriving-take.md). So a timer decided whether a `lossy` lost an item, and it did if a client was slower.
+At ports that save nothing, repeats raced and a younger writer could go first (`new_leader_passes_older_writers --fault change`).
+
+**Choice.** The state travels in two portions. Items, cells and outcomes cannot change in a drained part, and may be large, so they go first, while the old ports stay open. Names, generations, dones and saved
+requests follow once those ports have closed. Meanwhile the new leader parks its sessions, and makes their calls before the first step.
+
+| Rejected on paper | Why |
+|---|---|
+| Open old and new ports together, and merge | A repeat, withdrawal, resume or done at the new part would each need a rule to beat the older copy. Parking gets that from the order alone. |
+| Park for the whole transfer | Nothing would be saved for as long as the items take, which can be many seconds. |
+| Send the ports first and the buffers later | Buffers would fill under a live part, and values that they share with outcomes would be doubled. |
+| Turn clients away in the short gap | They pause between tries, so the race would only be shorter. |
+| Let a paused part refuse | A take would be refused beside a full buffer, and the outcomes that were sent would be out of date. |
+| Pass on all requests at plain ports | A reader that died as it was redirected would swallow a window of items. With only its first take, it is one item, which is kept under its name. |
+
+**Old data.** The stored stage `FROZEN` still means closed ports, and the open one is the new `PAUSED`. So a change that an earlier release left half done takes no request at a part whose successor
+is whole already. `Effect.Returns` is read and ignored.
+
+**Cost.** Two more orders in a change, and one in an undeploy. A lane that inherited a request stops saving once that is gone, so later puts pay nothing.
+
+**Left.** A request in the redirect is saved after a few commits, not one, and a failover in those loses it like any that is on its way. If the catalog loses the new definition between the two portions,
+the second cannot be addressed, and the change goes on without it.
+
+A history has no receipt of a save, so `verify` still holds a `lossy` to a take from 2 s after it was sent, which covers a failover. The simulator knows each save and allows nothing.
+`faults/lossy_under_changes.py` has no faults and allows 300 ms: 0 violations in 1,217 operations and 12 changes.
+
+**Tests.** `ChangeTest`, the simulator's redeploys, and `faults/failover_in_change_keeps_takes.py`. The planted bugs are `close-ports-for-change`, `refuse-while-paused`, `never-park` and `lose-places-in-change`.

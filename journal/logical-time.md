@@ -1,0 +1,31 @@
+# Saved requests are ordered by a logical time
+
+**Problem.** A saved request's place was a time of day. [A shared clock](fast-clock-reorders-writers.md) hid one wrong clock while any server ran, but three scripts still reordered
+writers: `fast_clock_reorders_writers --way all`, `fast_clock_spreads_in_cut_site` and `old_clock_error_reorders_writers`. The fix had caused two of them. After a full stop, no server can tell a wrong clock from a long outage.
+
+**Choice.** The order needs no length of the outage. `LogicalClock` starts after the part's latest stamp, runs on the monotonic clock, and jumps to any later time that a neighbour reports.
+Old stamps are just large times, so they read unchanged. All three scripts pass, with the younger writer first at 0 of 3 mergers.
+
+**What that alone would have broken.** These were found on paper. A part with no running neighbour loses the time since its latest stamp, so its requests look young, while a repeat states its true age.
+
+| Case | Rule |
+|---|---|
+| A younger saved request is repeated, and passes an older one whose client is away. | A saved place stands. |
+| A request that was sent during the outage passes a saved one. | At a saving port it stays behind all that were restored. |
+| An unsaved rival at a plain port passes a saved request. | The saved one's repeat tells the time: its stamp plus its wait. |
+| A change joins parts that never shared a time. | A part logs its time as it closes, and the next deployment gets ages. |
+
+| Rejected on paper | Why |
+|---|---|
+| Let every repeat tell the time | A library counts from the first send, so a take deep in a window would push the time minutes ahead. A stamp now says whether it was made on arrival. |
+| Log the time every second | An idle server would write for ever. |
+| Put the time in every offer | It would cost the path of a put. A connector that saves nothing now sends no time at all. |
+
+**Wrong guesses.** `SavedOrderTest` first failed 8 of 200 seeds. All 8 had cut wires in a ring, so I blamed that, and placements without rings failed 16. Replayed with no fault or change, all 8 and 12 of the 16 were
+out of order too. In all 16 the reader's fragment was not the root and had a writer of its own, so the order rested on reservations. Takes 1.5 s apart left 3 of 200, which also fail with no fault.
+That is a known issue, in `OrderTest`. The test now keeps the reader at the root, and 1,000 seeds pass.
+
+**Left.** Requests saved at parts that restarted out of touch have no knowable order. If a whole connector has lost its leaders, a saved request whose client is away, or had sent it behind another, can look
+younger than an unsaved rival.
+
+**Tests.** `SavedOrderTest`, which the planted bugs `ignore-neighbours-time` and `start-time-afresh` fail, and `ArchitectureTest.noTimeOfDayReachesAnEngine`.

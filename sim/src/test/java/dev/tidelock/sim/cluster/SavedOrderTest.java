@@ -1,0 +1,163 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.model.Value;
+import dev.tidelock.sim.cluster.Change.Step;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Saved requests are served oldest first after failovers, full restarts and changes, whatever the leaders' clocks read. */
+class SavedOrderTest {
+    private static final String MERGER =
+            "(a, b, c, low, out) { sync(a, m) sync(b, high) sync(m, high) sync(c, high) prioritymerger(high, low, out) }";
+    private static final String PLAIN_MERGER = "(a, b, out) { sync(a, out) sync(b, out) }";
+    private static final String TOGETHER = "a=0 b=0 c=0 m=0 high=0 low=0 out=0";
+    private static final List<String> WRITERS = List.of("a", "b", "c");
+    private static final long SECOND = 1000 * Clock.MILLISECOND;
+
+    private final List<Value> sent = new ArrayList<>();
+    private Lockstep cluster = new Lockstep(MERGER, TOGETHER);
+
+    static IntStream seeds() {
+        return IntStream.range(0, 200);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void throughRandomEventsUnderRandomClocks(int seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        cluster = new Lockstep(MERGER, placement(random));
+        cluster.clocks = random.split();
+        for (int event = 0; event < 12; event++) {
+            List<Integer> shards = new ArrayList<>(cluster.shards());
+            Collections.shuffle(shards, random);
+            switch (random.nextInt(6)) {
+                case 0 -> cluster.elect(shards.getFirst());
+                case 1 -> {
+                    shards.forEach(shard -> cluster.host(shard).paused = true);
+                    for (int shard : shards) {
+                        cluster.run(random.nextInt(1000));
+                        cluster.restart(shard);
+                    }
+                }
+                case 2 -> {
+                    Change change = cluster.change(MERGER, placement(random));
+                    List<Step> steps = List.of(Step.values());
+                    change.through(steps.get(random.nextInt(steps.size())));
+                    put(WRITERS.get(random.nextInt(3)));
+                    change.finish();
+                }
+                default -> put(WRITERS.get(random.nextInt(3)));
+            }
+            cluster.run(random.nextInt(300, 1500));
+        }
+        assertServedInOrder();
+    }
+
+    @Test
+    void thoughClocksHaveDriftedApart() {
+        cluster = new Lockstep(MERGER, "a=1 b=0 c=2 m=3 high=0 low=0 out=0");
+        cluster.host(1).driftPerMillion = 10_000;
+        put("b");
+        cluster.run(60_000);
+        put("a");
+        put("c");
+        cluster.elect(1);
+        cluster.elect(2);
+
+        assertServedInOrder();
+    }
+
+    @Test
+    void aRepeatPassesNoOlderRequestWhoseClientIsAway() {
+        put("a");
+        put("b");
+        cluster.run(5000);
+        cluster.elect(0);
+        repeat("b", 2, 5 * SECOND);
+
+        assertServedInOrder();
+    }
+
+    @Test
+    void norDoesOneThatWasSentDuringTheOutage() {
+        put("a");
+        cluster.run(5000);
+        cluster.elect(0);
+        sent.add(item(2));
+        repeat("b", 2, SECOND);
+
+        assertServedInOrder();
+    }
+
+    @Test
+    void aSavedRequestsRepeatTellsHowItStandsToAnUnsavedRival() {
+        cluster = new Lockstep("(a, b, low, out) { prioritymerger(a, low, m) sync(m, out) sync(b, out) }", "");
+        put("a");
+        cluster.run(4000);
+        put("b");
+        cluster.run(1000);
+        cluster.elect(0);
+        repeat("b", 2, SECOND);
+        repeat("a", 1, 5 * SECOND);
+
+        assertServedInOrder();
+    }
+
+    @Test
+    void aChangeKeepsTheOrderAtPortsThatSaveNothing() {
+        cluster = new Lockstep(PLAIN_MERGER, "a=1 b=0 out=0");
+        put("a");
+        put("b");
+        cluster.run(5000);
+        cluster.change(PLAIN_MERGER, "a=2 b=0 out=0").finish();
+        repeat("b", 2, 5 * SECOND);
+        sent.add(item(3));
+        repeat("b", 3, SECOND);
+
+        assertServedInOrder();
+    }
+
+    /** The reader's fragment is the root. Any other can serve a near writer out of turn with no fault, as {@link OrderTest} shows. */
+    private static String placement(SplittableRandom random) {
+        List<Integer> unused = new ArrayList<>(IntStream.range(0, 6).boxed().toList());
+        Collections.shuffle(unused, random);
+        IntUnaryOperator beside = shard -> random.nextBoolean() ? shard : unused.removeLast();
+        int high = unused.removeLast();
+        int m = beside.applyAsInt(high);
+        return "a=%d b=%d c=%d m=%d high=%5$d low=%5$d out=%5$d"
+                .formatted(beside.applyAsInt(m), unused.removeLast(), unused.removeLast(), m, high);
+    }
+
+    private void put(String port) {
+        sent.add(item(sent.size() + 1L));
+        repeat(port, sent.size(), 0);
+    }
+
+    private void repeat(String port, int number, long waitedNanos) {
+        Service writer = cluster.open(port, "writer " + number);
+        writer.session.put(1, item(number), 3600 * SECOND);
+        writer.session.waited(1, waitedNanos);
+        cluster.run(100);
+    }
+
+    private void assertServedInOrder() {
+        cluster.run(500);
+        Service reader = cluster.open("out");
+        for (int take = 0; take < sent.size(); take++) {
+            reader.take();
+            cluster.run(200);
+        }
+        assertThat(reader.taken).isEqualTo(sent);
+    }
+}
