@@ -60,7 +60,7 @@ public final class Absences {
     }
 
     /** Whether it has a channel that can make a reason of a port elsewhere in its region. */
-    public static boolean hasRivals(Fragment fragment) {
+    private static boolean hasRivals(Fragment fragment) {
         return fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
                 .anyMatch(primitive ->

@@ -41,6 +41,9 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
             throw Waiting.unavailable(connector + " has just been deployed");
         }
         Layout.ClosedPort closed = deployment.layout().closedPort(port, operation);
+        if (closed == null && deployment.layout().needsConversion()) {
+            throw Waiting.unavailable(connector + " is being converted from the format of an earlier release");
+        }
         if (deployment.stage().settled()) {
             return closed == null
                     ? null

@@ -40,6 +40,10 @@ public final class Succession {
             return slots.stream().mapToLong(Slot::initial).sum();
         }
 
+        public boolean hasSlotIn(Set<String> names) {
+            return slots.stream().anyMatch(slot -> names.contains(slot.name()));
+        }
+
         public boolean startsWithTokens() {
             return !register && initial() > 0;
         }
@@ -75,6 +79,11 @@ public final class Succession {
             boolean sameTotal,
             boolean newPort,
             boolean sameStart) {
+        /** Whether it can hold anything but the connector's own tokens, if those places may have items from a port that is gone. */
+        public boolean mayHoldItems(Set<String> stranded) {
+            return circuit == NO_CIRCUIT || before.hasSlotIn(stranded);
+        }
+
         private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
             return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, false, false, false, false, true);
         }

@@ -123,4 +123,7 @@ public interface Admin {
 
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();
+
+    /** Gives a part the {@link Part#savingPorts} that it was installed without. */
+    void listSavingPorts(long deployment, List<String> ports, Runnable saved);
 }

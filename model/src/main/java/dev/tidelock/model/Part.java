@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deployment unique in the cluster, and new each time the connector changes
  * @param buffers those with at least one end in {@code fragments}
- * @param savingPorts those at which the absence of a request may be a reason, so that requests are saved. Null in a part
- *     that release 0.1 stored.
+ * @param savingPorts those at which the absence of a request may be a reason, so that requests are saved. Null if
+ *     they are not known, so that all ports save.
  */
 public record Part(
         String connector,
@@ -17,4 +17,8 @@ public record Part(
         int shard,
         List<Fragment> fragments,
         List<Buffer> buffers,
-        @Nullable List<String> savingPorts) {}
+        @Nullable List<String> savingPorts) {
+    public Part savingAt(List<String> ports) {
+        return new Part(connector, deployment, shard, fragments, buffers, ports);
+    }
+}

@@ -1,7 +1,6 @@
 package dev.tidelock.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -123,7 +121,7 @@ class StoredSamplesTest {
                 deploy("gone-" + phase, "queue.treo");
             }
             crashAndRestart();
-            outcomesRepeat(true);
+            outcomesRepeat();
             for (Yard yard : Yard.all()) {
                 assertThat(inspect(yard).path("buffers").findValuesAsText("value"))
                         .noneMatch(item -> item.startsWith(yard.name()));
@@ -134,17 +132,6 @@ class StoredSamplesTest {
                             .path("putsPerSecond")
                             .asDouble())
                     .isPositive();
-        }
-    }
-
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
-    @Test
-    void aRepeatGetsItsOutcomeThoughAnEarlierReleaseUndeployedItsConnector() throws IOException, InterruptedException {
-        Path sample = Installation.home().resolve("cli/src/test/resources/stored/0.2.0.tar.xz");
-        try (TestCluster started = TestCluster.start(Layout.onFreePorts(3), directory -> unpack(sample, directory))) {
-            cluster = started;
-            Reply repeat = call("take", request("gone-log/out", "old", 1));
-            assertThatThrownBy(() -> assertThat(repeat.status()).isEqualTo(200)).isInstanceOf(AssertionError.class);
         }
     }
 
@@ -200,7 +187,7 @@ class StoredSamplesTest {
 
     /** Takes nothing out. */
     private void everythingIsThere() throws IOException, InterruptedException {
-        outcomesRepeat(false);
+        outcomesRepeat();
         for (Yard yard : Yard.all()) {
             JsonNode held = inspect(yard);
             List<List<String>> buffers = held.path("buffers")
@@ -221,16 +208,14 @@ class StoredSamplesTest {
         }
     }
 
-    /** If an earlier release undeployed a connector, its outcomes can be asked for only once it is deployed again. */
-    private void outcomesRepeat(boolean ofUndeployedToo) throws IOException, InterruptedException {
+    private void outcomesRepeat() throws IOException, InterruptedException {
         Map<String, String> connectorOfStep = new HashMap<>();
         for (Outcome outcome : kept) {
             String connector = outcome.request().path("port").asText().split("/", 2)[0];
-            if (ofUndeployedToo || !connector.startsWith("gone-")) {
-                assertThat(call(outcome.method(), outcome.request()).body())
-                        .as("%s", outcome)
-                        .isEqualTo(outcome.answer());
-            }
+
+            assertThat(call(outcome.method(), outcome.request()).body())
+                    .as("%s", outcome)
+                    .isEqualTo(outcome.answer());
             if (outcome.answer().has("step")) {
                 assertThat(connectorOfStep.computeIfAbsent(
                                 outcome.answer().path("step").asText(), _ -> connector))

@@ -28,8 +28,8 @@ public record Catalog(
         Table<Integer, Shard> shards,
         Table<String, Deployment> deployments,
         Table<String, String> settings) {
-    /** Format 1 reads as this one does. Its releases must not run on what this one has written. */
-    public static final int FORMAT = 2;
+    /** Earlier formats read as this one does. Their releases must not run on what this one has written. */
+    public static final int FORMAT = 3;
 
     public static final Catalog EMPTY =
             new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Table.empty(), Table.empty());

@@ -116,6 +116,10 @@ public record Deployment(
                 name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null, steps);
     }
 
+    public Deployment withLayout(Layout same) {
+        return new Deployment(name, stage, same, other, move, dropped, toldTo, steps);
+    }
+
     public Deployment withToldTo(String callId) {
         return new Deployment(name, stage, layout, other, move, dropped, callId, steps);
     }

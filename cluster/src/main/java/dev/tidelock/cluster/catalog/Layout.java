@@ -7,8 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param digest of the connector and its placement rules
  * @param ports by name, in the connector's order
  * @param closedPorts those that run no more, and whose clients' outcomes a part keeps, by {@link ClosedPort#key}
- * @param lineage null if a release before 0.3 deployed it
+ * @param lineage null only in an old format
  * @param keptAt the server to which an operator has moved the connector; the balancer leaves it there
+ * @param format 0 for one of an earlier release, until {@code upgrade.Conversion} has filled in what it lacks
  */
 public record Layout(
         long id,
@@ -32,11 +35,28 @@ public record Layout(
         List<FragmentPlace> fragments,
         List<BufferPlace> buffers,
         @Nullable Lineage lineage,
-        @Nullable String keptAt) {
+        @Nullable String keptAt,
+        int format) {
+    private static final int FORMAT = 3;
 
     public Layout {
         // Releases before 0.3 did not record them.
         closedPorts = Objects.requireNonNullElse(closedPorts, Map.of());
+    }
+
+    /** One in the present format. */
+    public Layout(
+            long id,
+            String digest,
+            Size size,
+            List<PartPlace> parts,
+            Map<String, PortPlace> ports,
+            Map<String, ClosedPort> closedPorts,
+            List<FragmentPlace> fragments,
+            List<BufferPlace> buffers,
+            @Nullable Lineage lineage,
+            @Nullable String keptAt) {
+        this(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, FORMAT);
     }
 
     /**
@@ -50,7 +70,7 @@ public record Layout(
      * A part, on the shard that runs it now.
      *
      * @param neighbours the shards with which it shares a cut wire or a buffer
-     * @param ties null if release 0.1 deployed it
+     * @param ties null in an old format, or if the connector is stopped
      * @param travels null until it first moves
      */
     public record PartPlace(
@@ -157,16 +177,32 @@ public record Layout(
                 .orElse(null);
     }
 
+    /** The buffers that no put's item can reach. */
+    public Set<String> tokenBuffers() {
+        return buffers.stream()
+                .filter(BufferPlace::tokensOnly)
+                .map(BufferPlace::name)
+                .collect(Collectors.toSet());
+    }
+
+    public boolean needsConversion() {
+        return format < FORMAT;
+    }
+
+    public Layout converted() {
+        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, FORMAT);
+    }
+
     public Layout withKeptAt(@Nullable String server) {
-        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, server);
+        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, server, format);
     }
 
     public Layout withLineage(Lineage inherited) {
-        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, inherited, keptAt);
+        return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, inherited, keptAt, format);
     }
 
     public Layout withClosedPorts(Map<String, ClosedPort> closed) {
-        return new Layout(id, digest, size, parts, ports, closed, fragments, buffers, lineage, keptAt);
+        return new Layout(id, digest, size, parts, ports, closed, fragments, buffers, lineage, keptAt, format);
     }
 
     /** Gives each part the ties that are listed under its origin. */
@@ -175,7 +211,7 @@ public record Layout(
                 .map(part -> new PartPlace(
                         part.shard(), part.load(), part.neighbours(), ties.get(part.origin()), part.travels()))
                 .toList();
-        return new Layout(id, digest, size, tied, ports, closedPorts, fragments, buffers, lineage, keptAt);
+        return new Layout(id, digest, size, tied, ports, closedPorts, fragments, buffers, lineage, keptAt, format);
     }
 
     /** This layout after the part on shard {@code from} has moved. */
@@ -213,7 +249,8 @@ public record Layout(
                                 buffer.tokensOnly()))
                         .toList(),
                 lineage,
-                keptAt);
+                keptAt,
+                format);
     }
 
     /** Whether it is what an undeploy has left. */
@@ -226,6 +263,7 @@ public record Layout(
         List<PartPlace> idle = parts.stream()
                 .map(part -> new PartPlace(part.shard(), 0, List.of(), null, null))
                 .toList();
-        return new Layout(id, digest, size, idle, Map.of(), closedPorts, List.of(), List.of(), Lineage.NONE, null);
+        return new Layout(
+                id, digest, size, idle, Map.of(), closedPorts, List.of(), List.of(), Lineage.NONE, null, format);
     }
 }

@@ -313,7 +313,7 @@ public final class Controller implements Copy.CatalogDuty {
             found(writer, group.get().status().members());
             while (!Waiting.stopping()) {
                 absences.tell(writer.committed().copies(Shard.CATALOG), roster::absences);
-                review(writer, repairs, deployer, moves);
+                review(writer, repairs, deployer);
             }
         });
         return () -> {
@@ -345,12 +345,12 @@ public final class Controller implements Copy.CatalogDuty {
         });
     }
 
-    private void review(CatalogWriter writer, Repairs repairs, Deployer deployer, Moves moves) {
+    private void review(CatalogWriter writer, Repairs repairs, Deployer deployer) {
         long version = writer.committed().version();
         try {
             deployer.resume();
             repairs.review();
-            moves.learnTies();
+
         } catch (ClusterException e) {
             LOG.debug("The review was cut short: {}", e.getMessage());
         } catch (RuntimeException e) {

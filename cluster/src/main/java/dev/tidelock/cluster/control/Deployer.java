@@ -52,18 +52,16 @@ final class Deployer {
 
     /** Goes on with whatever an earlier leader left unfinished. */
     void resume() {
-        writer.committed().deployments().stream()
-                .filter(deployment -> !deployment.stage().settled())
-                .forEach(deployment -> {
-                    Lock lock = locks.get(deployment.name());
-                    if (lock.tryLock()) {
-                        try {
-                            rollouts.resume(deployment.name());
-                        } finally {
-                            lock.unlock();
-                        }
-                    }
-                });
+        writer.committed().deployments().stream().filter(Rollout::isNeeded).forEach(deployment -> {
+            Lock lock = locks.get(deployment.name());
+            if (lock.tryLock()) {
+                try {
+                    rollouts.resume(deployment.name());
+                } finally {
+                    lock.unlock();
+                }
+            }
+        });
     }
 
     Deploy.Reply deploy(Deploy request, String digest) {
@@ -144,11 +142,7 @@ final class Deployer {
             Deployment running = writer.committed().requireDeployed(name);
             List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
             if (!request.force()) {
-                Rollout.requireDelivered(
-                        name,
-                        stocks,
-                        running.layout(),
-                        () -> writer.definition(running.layout().id()));
+                Rollout.requireDelivered(name, stocks, running.layout());
             }
             writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
             long dropped = rollouts.finish(name);

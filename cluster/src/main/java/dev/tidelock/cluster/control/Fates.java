@@ -38,11 +38,8 @@ final class Fates {
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
     private final Pasts pasts;
-    private final boolean approved;
 
-    /** @param approved whether the change can no longer be refused, so that items go to any heir that has room */
-    Fates(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, boolean approved) {
-        this.approved = approved;
+    Fates(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past) {
         this.succession = succession;
         this.stocks = stocks;
         this.pasts = new Pasts(succession, past, stocks);
@@ -50,7 +47,7 @@ final class Fates {
         Map<Integer, List<Match>> circuits = new TreeMap<>();
         Set<Holder> withItems = new HashSet<>();
         for (Match match : succession.matches()) {
-            if (mayHoldItems(match, stranded)) {
+            if (match.mayHoldItems(stranded)) {
                 if (judgeItems(match)) {
                     withItems.add(match.before());
                 }
@@ -62,7 +59,7 @@ final class Fates {
         judgeLenders(withItems);
         Set<Integer> turnedBack = new HashSet<>();
         circuits.forEach((circuit, places) -> {
-            if (judgeTokens(circuit, places) && !approved) {
+            if (judgeTokens(circuit, places)) {
                 turnedBack.add(circuit);
             }
         });
@@ -78,12 +75,6 @@ final class Fates {
         present = pasts.present();
     }
 
-    /** Whether it can hold anything but the connector's own tokens. */
-    static boolean mayHoldItems(Match match, Set<String> stranded) {
-        return match.circuit() == Succession.NO_CIRCUIT
-                || match.before().slots().stream().anyMatch(slot -> stranded.contains(slot.name()));
-    }
-
     /**
      * Where puts can reach, a token may be an acknowledged item that looks like one.
      *
@@ -92,16 +83,14 @@ final class Fates {
     private boolean judgeItems(Match match) {
         Holder before = match.before();
         Holder heir = match.heir();
-        long count = approved || before.register() ? count(before) : contents(before);
-        boolean reseeded = !approved
-                && heir != null
-                && heir.initial() != before.initial()
-                && !(before.register() && contents(before) > 0);
+        long count = before.register() ? count(before) : contents(before);
+        boolean reseeded =
+                heir != null && heir.initial() != before.initial() && !(before.register() && contents(before) > 0);
         if (count > 0) {
             carry(match, reseeded);
             return true;
         }
-        if (!approved && (reseeded || heir == null) && before.startsWithTokens()) {
+        if ((reseeded || heir == null) && before.startsWithTokens()) {
             lenders.add(match);
         }
         if (heir != null && reseeded) {
@@ -115,7 +104,7 @@ final class Fates {
     private void carry(Match match, boolean reseeded) {
         Holder heir = match.heir();
         String holds = holds(match.before());
-        String objection = approved ? null : pasts.objection(match);
+        String objection = pasts.objection(match);
         if (heir == null) {
             losses.add(holds + ", and " + match.remark());
         } else if (!fits(match)) {
@@ -165,9 +154,8 @@ final class Fates {
                 .collect(Collectors.partitioningBy(match -> match.before().kind() == End.Kind.CELL));
         List<Match> buffers = byCell.getOrDefault(false, List.of());
         List<Match> cells = byCell.getOrDefault(true, List.of());
-        List<Match> ring = approved
-                ? buffers
-                : places.stream().filter(match -> !match.before().register()).toList();
+        List<Match> ring =
+                places.stream().filter(match -> !match.before().register()).toList();
         if (ring.isEmpty()
                 || (!succession.isReseeded(circuit) && ring.stream().allMatch(this::fits))
                 || places.stream().allMatch(match -> match.heir() == null && !Succession.isContested(match))) {
@@ -185,7 +173,7 @@ final class Fates {
         Holder heir = match.heir();
         if (count(match.before()) > 0) {
             carry(match, false);
-        } else if (heir != null && heir.register() && !match.sameStart() && !approved) {
+        } else if (heir != null && heir.register() && !match.sameStart()) {
             restart(heir);
         } else if (heir != null) {
             kept.add(match);

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,18 +30,16 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Where everything that one deployment holds goes in the next, and what would be lost on the way. */
-final class Inheritance {
+public final class Inheritance {
     /** The outcomes of a port that is gone are kept in one record, and share no values with other ports. */
     private static final long MAX_BYTES_OF_GONE_PORTS = 64L << 20;
 
     /** A stock, and the shard that has it. */
-    record Found(int shard, Stock stock) {
-        static List<Stock> stocks(List<Found> found) {
+    public record Found(int shard, Stock stock) {
+        public static List<Stock> stocks(List<Found> found) {
             return found.stream().map(Found::stock).toList();
         }
     }
@@ -69,28 +68,28 @@ final class Inheritance {
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
-        this(stocks, layout, before, after, Approval.CURRENT);
+        this(stocks, after);
+        if (before != null) {
+            bequeath(
+                    new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
+                    requireNonNull(layout.lineage()));
+        }
+        undelivered(Found.stocks(List.copyOf(unassigned.values())), layout)
+                .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost"));
+        bequeathPorts(layout, after);
     }
 
-    Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after, Approval approval) {
+    /** For a change whose heirs have been chosen already. What has none starts afresh. */
+    Inheritance(List<Found> stocks, Map<Holder, Holder> heirs, Layout layout, Definition after) {
+        this(stocks, after);
+        heirs.forEach((holder, heir) -> hand(found(holder), heir));
+        slices.forEach(this::fill);
+        bequeathPorts(layout, after);
+    }
+
+    private Inheritance(List<Found> stocks, Definition after) {
         stocks.forEach(found -> unassigned.put(name(found.stock()), found));
         after.plan().parts().forEach(this::addTargets);
-        if (approval == Approval.BY_NAME) {
-            bequeathByName(layout, after);
-        } else if (before != null) {
-            var succession = new Succession(before.connector(), before.plan(), after.connector(), after.plan());
-            bequeath(
-                    succession,
-                    approval == Approval.CURRENT ? past(layout, before, succession) : Lineage.NONE,
-                    approval);
-        }
-        List<Found> left = List.copyOf(unassigned.values());
-        undelivered(Found.stocks(left), layout, () -> null)
-                .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost"));
-        bequeathPorts(
-                left.stream().filter(found -> found.stock().kind().port()).toList(),
-                layout,
-                after.plan().parts().getFirst().shard());
     }
 
     /** In the order in which they must arrive. */
@@ -150,17 +149,12 @@ final class Inheritance {
     }
 
     /** The items in buffers and cells. A connector's own tokens were never acknowledged to anyone. */
-    static List<Stock> undelivered(List<Stock> stocks, Layout layout, Supplier<@Nullable Definition> definition) {
-        List<Stock> held = stocks.stream()
-                .filter(stock -> !stock.kind().port() && stock.items() > 0)
+    static List<Stock> undelivered(List<Stock> stocks, Layout layout) {
+        Set<String> tokens = new HashSet<>(layout.tokenBuffers());
+        Objects.requireNonNullElse(layout.lineage(), Lineage.NONE).stranded().forEach(tokens::remove);
+        return stocks.stream()
+                .filter(stock -> !stock.kind().port() && stock.items() > 0 && !tokens.contains(stock.name()))
                 .toList();
-        // Reading a large definition takes much memory, so it is done only if the answer depends on it.
-        Set<String> unreached = tokenBuffers(layout, Set.of());
-        if (held.stream().map(Stock::name).noneMatch(unreached::contains)) {
-            return held;
-        }
-        Set<String> tokens = tokenBuffers(layout, Set.copyOf(stranded(layout, definition.get())));
-        return held.stream().filter(stock -> !tokens.contains(stock.name())).toList();
     }
 
     static String holds(Stock stock) {
@@ -175,27 +169,6 @@ final class Inheritance {
         return (kind == End.Kind.CELL ? "cell " : "buffer ") + name;
     }
 
-    private static Set<String> tokenBuffers(Layout layout, Set<String> stranded) {
-        return layout.buffers().stream()
-                .filter(buffer -> buffer.tokensOnly() && !stranded.contains(buffer.name()))
-                .map(Layout.BufferPlace::name)
-                .collect(Collectors.toSet());
-    }
-
-    /** Where no record was kept, whatever the connector cannot have made itself has come from a port that is gone. */
-    private static List<String> stranded(Layout layout, @Nullable Definition definition) {
-        Lineage recorded = layout.lineage();
-        if (recorded != null) {
-            return recorded.stranded();
-        }
-        return definition == null ? List.of() : Succession.unfed(definition.connector(), definition.plan());
-    }
-
-    private Lineage past(Layout layout, Definition definition, Succession succession) {
-        Lineage recorded = layout.lineage();
-        return recorded != null ? recorded : Pasts.unrecorded(succession, stranded(layout, definition), this::stocks);
-    }
-
     private void addTargets(Part part) {
         List<End> ends = part.fragments().stream()
                 .flatMap(fragment -> fragment.ends().stream())
@@ -206,8 +179,8 @@ final class Inheritance {
         }
     }
 
-    private void bequeath(Succession succession, Lineage past, Approval approval) {
-        Fates fates = new Fates(succession, this::stocks, past, approval == Approval.BY_SUCCESSOR);
+    private void bequeath(Succession succession, Lineage past) {
+        Fates fates = new Fates(succession, this::stocks, past);
         losses.addAll(fates.losses);
         destinations.addAll(fates.destinations);
         restarts.addAll(fates.restarts);
@@ -218,34 +191,6 @@ final class Inheritance {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
         slices.forEach(this::fill);
-    }
-
-    /** All tokens start afresh unless each has its place. */
-    private void bequeathByName(Layout layout, Definition after) {
-        Map<String, Integer> capacities = new HashMap<>();
-        after.plan()
-                .parts()
-                .forEach(part -> part.buffers().forEach(next -> capacities.put(next.name(), next.capacity())));
-        Set<String> tokens = tokenBuffers(layout, Set.of());
-        List<Found> held = unassigned.values().stream()
-                .filter(found -> !found.stock().kind().port())
-                .toList();
-        boolean keepsTokens = held.stream()
-                .map(Found::stock)
-                .filter(stock -> tokens.contains(stock.name()))
-                .allMatch(stock -> stock.items() <= capacities.getOrDefault(stock.name(), 0));
-        for (Found found : held) {
-            Stock stock = found.stock();
-            Target target = targets.get(name(stock));
-            if (target != null && (keepsTokens || !tokens.contains(stock.name()))) {
-                if (stock.kind() == End.Kind.CELL) {
-                    send(target.shard(), 0, found, Move.whole(stock, target.end()));
-                } else {
-                    fill(stock.name(), List.of(new Slice(found, 0, stock.items())));
-                }
-                unassigned.remove(name(stock));
-            }
-        }
     }
 
     /** Packs the items towards the reader, as the buffers' own moves would. */
@@ -297,7 +242,11 @@ final class Inheritance {
         }
     }
 
-    private void bequeathPorts(List<Found> ports, Layout layout, int keeper) {
+    private void bequeathPorts(Layout layout, Definition after) {
+        int keeper = after.plan().parts().getFirst().shard();
+        List<Found> ports = unassigned.values().stream()
+                .filter(found -> found.stock().kind().port())
+                .toList();
         long goneBytes = 0;
         for (Found port : ports) {
             Stock stock = port.stock();

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Boils a plan down to what every server keeps of it. */
-final class Layouts {
+public final class Layouts {
     /** Names an end within a connector. */
     record EndName(End.Kind kind, String name) {}
 
@@ -45,7 +45,7 @@ final class Layouts {
 
     private Layouts() {}
 
-    static Layout of(long id, String digest, Definition definition) {
+    public static Layout of(long id, String digest, Definition definition) {
         Connector connector = definition.connector();
         Plan plan = definition.plan();
         Map<Integer, Layout.Ties> ties = ties(definition);
@@ -75,7 +75,7 @@ final class Layouts {
     }
 
     /** The ports among the stocks, each kept where it is found. */
-    static Map<String, Layout.ClosedPort> closedPorts(List<Inheritance.Found> stocks) {
+    public static Map<String, Layout.ClosedPort> closedPorts(List<Inheritance.Found> stocks) {
         Map<String, Layout.ClosedPort> closed = new LinkedHashMap<>();
         for (Inheritance.Found found : stocks) {
             End.Kind kind = found.stock().kind();
@@ -90,7 +90,7 @@ final class Layouts {
     }
 
     /** By shard. */
-    static Map<Integer, Layout.Ties> ties(Definition definition) {
+    public static Map<Integer, Layout.Ties> ties(Definition definition) {
         List<Plan.Place> nodes = definition.plan().nodes();
         Set<Integer> atSite = new HashSet<>();
         Set<Integer> spread = new HashSet<>();

@@ -3,7 +3,6 @@ package dev.tidelock.cluster.control;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.catalog.Catalog;
-import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
@@ -92,20 +91,6 @@ final class Moves {
             change(name, layout -> layout.withKeptAt(null));
             return new Move.Reply(name, null, false, "The balancer may move " + name + ".");
         });
-    }
-
-    /** Release 0.1 did not record what the rules ask of each part, and without that none could leave its site. */
-    void learnTies() {
-        for (Deployment deployment : writer.committed().deployments().stream().toList()) {
-            Layout layout = deployment.layout();
-            boolean unknown = deployment.stage() == Deployment.Stage.RUNNING
-                    && layout.parts().stream().anyMatch(part -> part.ties() == null);
-            Definition definition = unknown ? writer.definition(layout.id()) : null;
-            if (definition != null) {
-                var ties = Layouts.ties(definition);
-                change(deployment.name(), now -> now.id() == layout.id() ? now.withTies(ties) : now);
-            }
-        }
     }
 
     private Move.Reply moveTo(String name, String server) {

@@ -118,18 +118,6 @@ final class Pasts {
         return narrowed;
     }
 
-    /** For a layout that kept no record: a change may have handed over a cell's content, or items that have moved on. */
-    static Lineage unrecorded(Succession succession, List<String> stranded, Function<Holder, List<Stock>> stocks) {
-        Set<String> unfed = Set.copyOf(stranded);
-        Map<String, Long> marks = new TreeMap<>();
-        for (Match match : succession.matches()) {
-            if (Fates.mayHoldItems(match, unfed)) {
-                marks.put(match.before().name(), inherited(match.before(), stocks));
-            }
-        }
-        return new Lineage(stranded, marks, Map.of(), Map.of(), List.of());
-    }
-
     /** The mark of what a holder began the deployment with, if a cell has what it had then. */
     private static long inherited(Holder holder, Function<Holder, List<Stock>> stocks) {
         return holder.kind() == End.Kind.CELL

@@ -16,6 +16,7 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Taps;
+import dev.tidelock.cluster.upgrade.Conversion;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Rollout {
     private static final Logger LOG = LoggerFactory.getLogger(Rollout.class);
-    private static final Duration ORDER_PATIENCE = Duration.ofSeconds(10);
+    static final Duration ORDER_PATIENCE = Duration.ofSeconds(10);
 
     private static final Duration FILL_PATIENCE = Duration.ofMinutes(5);
     /** The connector stands still meanwhile, so one that does not drain is let go again. */
@@ -49,7 +50,7 @@ final class Rollout {
     private static final int CAUSES_SHOWN = 5;
 
     /** What a frozen connector holds, and whether nothing is on its way between its parts. */
-    private record Frozen(List<Found> stocks, boolean drained) {}
+    record Frozen(List<Found> stocks, boolean drained) {}
 
     private final String name;
     private final CatalogWriter writer;
@@ -69,6 +70,10 @@ final class Rollout {
         this.leaders = leaders;
     }
 
+    static boolean isNeeded(Deployment deployment) {
+        return !deployment.stage().settled() || Conversion.isDue(deployment);
+    }
+
     /** Why it is taking long. */
     String hindrance() {
         return hindrance;
@@ -84,7 +89,7 @@ final class Rollout {
         while (true) {
             var deployments = writer.committed().deployments();
             Deployment deployment = Objects.requireNonNull(deployments.get(name));
-            if (deployment.stage().settled()) {
+            if (!isNeeded(deployment)) {
                 room.release(name);
                 if (refusal != null) {
                     throw refusal;
@@ -93,13 +98,11 @@ final class Rollout {
             }
             stamp = deployments.stamp(name);
             try {
-                Deployment next = perform(deployment);
-                writer.update(edit -> {
-                    // A forced undeploy may have changed the stage meanwhile.
-                    if (edit.base().deployments().stamp(name) == stamp) {
-                        edit.put(next);
-                    }
-                });
+                if (Conversion.isDue(deployment)) {
+                    convert(deployment);
+                } else {
+                    record(perform(deployment), null);
+                }
             } catch (ClusterException e) {
                 Waiting.sleep(RETRY_AFTER);
                 if (!hindrance.equals(e.getMessage())) {
@@ -112,6 +115,29 @@ final class Rollout {
                 }
             }
         }
+    }
+
+    private void convert(Deployment deployment) {
+        try {
+            var shards = new ConversionShards(this, calls, leaders);
+            Conversion.Step step = new Conversion(shards, layout -> writer.definition(layout.id())).next(deployment);
+            record(step.row(), step.definition());
+        } catch (Conversion.AmbiguousException e) {
+            stranded = true;
+            throw Waiting.unavailable(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void record(Deployment next, @Nullable Definition redefined) {
+        writer.update(edit -> {
+            // A forced undeploy may have changed the stage meanwhile.
+            if (edit.base().deployments().stamp(name) == stamp) {
+                edit.put(next);
+                if (redefined != null) {
+                    edit.put(next.layout().id(), redefined);
+                }
+            }
+        });
     }
 
     private Deployment perform(Deployment deployment) {
@@ -199,7 +225,7 @@ final class Rollout {
             refusal = cause;
             return new Deployment(name, Stage.ABANDONING, coming, before);
         }
-        // Earlier releases let each new part fire as soon as it was installed.
+        // What has fired cannot be taken back.
         if (parts.stream().anyMatch(Orders.Held::runs)) {
             stranded = true;
             throw Waiting.unavailable("only some of its parts have changed, and " + cause.getMessage()
@@ -268,11 +294,11 @@ final class Rollout {
             return new Deployment(name, Stage.REPLACING, next.withLineage(inheritance.lineage()), layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
-            requireDelivered(name, stocks, layout, () -> writer.definition(layout.id()));
+            requireDelivered(name, stocks, layout);
         }
         List<Found> left = freeze(layout, layout.shards(), null);
         List<Stock> held = frozen.drained() ? Found.stocks(left) : remains(layout);
-        long dropped = Inheritance.undelivered(held, layout, () -> writer.definition(layout.id())).stream()
+        long dropped = Inheritance.undelivered(held, layout).stream()
                 .mapToLong(Stock::items)
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
@@ -296,7 +322,7 @@ final class Rollout {
     }
 
     /** What the buffers and cells of a connector that has not drained hold, and what is on its way to them. */
-    private List<Stock> remains(Layout layout) {
+    List<Stock> remains(Layout layout) {
         List<ByteString> decisions = decisions(layout);
         Supplier<List<Stock>> count = () -> order(layout, Orders.REMAINS, decisions).stream()
                 .flatMap(stocks -> stocks.all().stream())
@@ -311,7 +337,7 @@ final class Rollout {
     }
 
     /** What is on its way to a part that is lost, or that does not fit its heap, never arrives. Only force gets past that. */
-    private Frozen pause(Deployment deployment) {
+    Frozen pause(Deployment deployment) {
         Layout layout = deployment.layout();
         Deadline deadline = Deadline.after(DRAIN_PATIENCE);
         List<Orders.Drain> parts = order(layout, Orders.PAUSE);
@@ -393,8 +419,7 @@ final class Rollout {
                         .toList();
         Definition after = definition(layout);
         Inheritance inheritance = replacing
-                ? new Inheritance(
-                        stocks, source, writer.definitionBefore(source, layout, after), after, Approval.of(layout))
+                ? new Inheritance(stocks, source, writer.definitionBefore(source, layout, after), after)
                 : new Inheritance(stocks, source, null, after);
         try {
             if (!inheritance.losses().isEmpty()) {
@@ -415,7 +440,13 @@ final class Rollout {
             refusal = e;
             return new Deployment(name, Stage.ABANDONING, layout, before);
         }
-        Portion portion = replacing ? Portion.STOCK : Portion.ALL;
+        return install(deployment, after, inheritance, replacing ? Portion.STOCK : Portion.ALL);
+    }
+
+    Deployment install(Deployment deployment, Definition after, Inheritance inheritance, Portion portion) {
+        Layout layout = deployment.layout();
+        Layout before = deployment.other();
+        Layout source = Objects.requireNonNullElse(before, layout);
         calls.all(after.plan().parts(), part -> fill(target(layout, part.shard()), part, portion, source, inheritance));
         return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(inheritance.closedPorts()), before);
     }
@@ -462,7 +493,7 @@ final class Rollout {
         definition.plan().parts().forEach(Rehearsal::requireInstallable);
     }
 
-    private Definition definition(Layout layout) {
+    Definition definition(Layout layout) {
         Definition definition = writer.definition(layout.id());
         if (definition == null) {
             throw Waiting.unavailable("its definition was lost when the catalog was recovered");
@@ -481,13 +512,12 @@ final class Rollout {
                         shard, method, new Orders.Conclusion(target(layout, shard), decisions), ORDER_PATIENCE));
     }
 
-    private Orders.Target target(Layout layout, int shard) {
+    Orders.Target target(Layout layout, int shard) {
         return new Orders.Target(shard, name, layout.id(), stamp);
     }
 
-    static void requireDelivered(
-            String name, List<Found> stocks, Layout layout, Supplier<@Nullable Definition> definition) {
-        List<String> full = Inheritance.undelivered(Found.stocks(stocks), layout, definition).stream()
+    static void requireDelivered(String name, List<Found> stocks, Layout layout) {
+        List<String> full = Inheritance.undelivered(Found.stocks(stocks), layout).stream()
                 .map(Inheritance::holds)
                 .toList();
         if (!full.isEmpty()) {

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.upgrade.Conversion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class Rollouts {
         Running running = latest.get(name);
         boolean busy = running != null && !running.result().isDone();
         Deployment deployment = writer.committed().deployments().get(name);
-        if (!busy && deployment != null && !deployment.stage().settled()) {
+        if (!busy && deployment != null && Rollout.isNeeded(deployment)) {
             Rollout rollout = new Rollout(name, writer, calls, leaders, room);
             latest.put(name, new Running(rollout, CompletableFuture.supplyAsync(rollout::run, threads)));
         }
@@ -67,8 +68,12 @@ final class Rollouts {
             return 0;
         }
         if (!Waiting.done(running.result(), PATIENCE)) {
-            throw Waiting.unavailable("the change to " + name + " is recorded, and will go on when it can: "
-                    + running.rollout().hindrance());
+            Deployment row = writer.committed().deployments().get(name);
+            String work = row != null && Conversion.isDue(row)
+                    ? "the conversion of " + name + " from an earlier release's format"
+                    : "the change to " + name + " is recorded, and";
+            throw Waiting.unavailable(
+                    work + " will go on when it can: " + running.rollout().hindrance());
         }
         latest.remove(name);
         return Waiting.result(running.result());

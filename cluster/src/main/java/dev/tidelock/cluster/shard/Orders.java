@@ -61,6 +61,9 @@ public final class Orders {
         LOST
     }
 
+    /** See {@link Admin#listSavingPorts}. */
+    public record SaveAt(Target target, List<String> ports) {}
+
     /** See {@link Admin#decisions}. */
     public record Decided(ByteString record) {}
 
@@ -95,6 +98,8 @@ public final class Orders {
             new Method<>("conclude", Conclusion.class, Boolean.class);
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
     public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
+
+    public static final Method<SaveAt, Boolean> SAVE_AT = new Method<>("saveAt", SaveAt.class, Boolean.class);
 
     private final Copies copies;
 
@@ -138,6 +143,12 @@ public final class Orders {
                         order.target(),
                         (admin, done) -> admin.conclude(
                                 order.target().deployment(), order.decisions(), () -> done.complete(true))));
+        calls.serve(
+                SAVE_AT,
+                order -> obey(
+                        order.target(),
+                        (admin, done) -> admin.listSavingPorts(
+                                order.target().deployment(), order.ports(), () -> done.complete(true))));
         calls.serve(
                 DISCARD,
                 target -> obey(target, (admin, done) -> admin.discard(target.deployment(), () -> done.complete(true))));

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Definition;
-import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.Succession.Holder;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Connector;
@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A change of a connector whose buffers and cells hold labels of 1 MiB, carried out on lists as the shards would. */
-final class Bequest {
+public final class Bequest {
     private static final List<ShardSlot> SHARDS = IntStream.range(0, 6)
             .mapToObj(id -> new ShardSlot(id, Character.toString('a' + id % 3), "m" + id, false, 0))
             .toList();
@@ -40,20 +40,29 @@ final class Bequest {
     private final Definition after;
 
     Bequest(Definition before, Function<String, List<String>> items, Definition after) {
-        this(before, items, after, Approval.CURRENT);
+        this(before, Map.of(), items, after, judged(before, Lineage.NONE, after));
     }
 
-    Bequest(Definition before, Function<String, List<String>> items, Definition after, Approval approval) {
-        this(before, Lineage.NONE, Map.of(), items, after, approval);
+    /** With heirs that are chosen from what is held. */
+    public Bequest(
+            Definition before,
+            Function<String, List<String>> items,
+            Definition after,
+            Function<List<Stock>, Map<Holder, Holder>> heirs) {
+        this(
+                before,
+                Map.of(),
+                items,
+                after,
+                stocks -> new Inheritance(stocks, heirs.apply(Found.stocks(stocks)), Layouts.of(1, "", before), after));
     }
 
     private Bequest(
             Definition before,
-            Lineage lineage,
             Map<String, List<String>> inherited,
             Function<String, List<String>> items,
             Definition after,
-            Approval approval) {
+            Function<List<Found>, Inheritance> decide) {
         this.after = after;
         List<Found> stocks = new ArrayList<>();
         Map<String, Integer> shards = new HashMap<>();
@@ -67,7 +76,7 @@ final class Bequest {
                 }
             }
         }
-        inheritance = new Inheritance(stocks, Layouts.of(1, "", before).withLineage(lineage), before, after, approval);
+        inheritance = decide.apply(stocks);
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);
@@ -95,7 +104,11 @@ final class Bequest {
 
     /** The change that follows this one. */
     Bequest then(Function<String, List<String>> items, Definition next) {
-        return new Bequest(after, inheritance.lineage(), contents, items, next, Approval.CURRENT);
+        return new Bequest(after, contents, items, next, judged(after, inheritance.lineage(), next));
+    }
+
+    private static Function<List<Found>, Inheritance> judged(Definition before, Lineage lineage, Definition after) {
+        return stocks -> new Inheritance(stocks, Layouts.of(1, "", before).withLineage(lineage), before, after);
     }
 
     /** Between two texts with no placement rules, where each named buffer or cell holds one item: its own name. */
@@ -105,25 +118,9 @@ final class Bequest {
         return new Bequest(old, name -> List.of(stock).contains(name) ? List.of(name) : List.of(), define(after));
     }
 
-    static Definition define(String treo, PlacementRule... rules) {
+    public static Definition define(String treo, PlacementRule... rules) {
         Connector connector = Treo.compileText("main", Treo.libraryImports() + treo, Map.of());
         return new Definition(connector, List.of(rules), Planner.plan("c", 1, connector, List.of(rules), SHARDS));
-    }
-
-    /** As a release before 0.3 recorded it. */
-    static Layout withoutLineage(Definition definition) {
-        Layout known = Layouts.of(1, "", definition);
-        return new Layout(
-                1,
-                "",
-                known.size(),
-                known.parts(),
-                known.ports(),
-                known.closedPorts(),
-                known.fragments(),
-                known.buffers(),
-                null,
-                null);
     }
 
     /** The names of its buffers and cells. */
@@ -136,7 +133,7 @@ final class Bequest {
     }
 
     /** Where each item is now, if the change is not refused. */
-    Map<String, String> places() {
+    public Map<String, String> places() {
         assertThat(inheritance.losses()).isEmpty();
         Map<String, String> places = new TreeMap<>();
         contents.forEach((place, items) ->

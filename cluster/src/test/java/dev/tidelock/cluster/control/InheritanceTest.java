@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.upgrade.ConversionTest;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.PlacementRule;
@@ -352,7 +353,9 @@ class InheritanceTest {
         for (long oldest : List.of(-1L, 0L)) {
             var held = new Inheritance.Found(0, new Stock(End.Kind.POP, "x->y", 1, 1, oldest));
 
-            assertThat(new Inheritance(List.of(held), Bequest.withoutLineage(before), before, after).losses())
+            assertThat(new Inheritance(
+                                    List.of(held), ConversionTest.converted(before, List.of(held), "1"), before, after)
+                            .losses())
                     .hasSize(oldest < 0 ? 1 : 0);
         }
     }
@@ -368,7 +371,7 @@ class InheritanceTest {
                     holder.startsWith("fifo")
                             ? new Stock(End.Kind.POP, "b->y", 1, 1, front)
                             : new Stock(End.Kind.CELL, "x->y:$m", 1, 1, front)));
-            Layout upgraded = Bequest.withoutLineage(before);
+            Layout upgraded = ConversionTest.converted(before, holding.apply(7), "1");
 
             Inheritance first = new Inheritance(holding.apply(7), upgraded, before, after);
             assertThat(first.losses()).singleElement().asString().contains("from before a change");
@@ -534,24 +537,6 @@ class InheritanceTest {
         assertThat(first.then(atX("1"), Bequest.define(row.formatted(", c", "sync(y, c)")))
                         .places())
                 .hasSize(1);
-    }
-
-    @Test
-    void aChangeThatAnEarlierReleaseRecordedIsFinishedByItsRules() {
-        String queue = "main(in, out) { fifo<9>(in, x) sync(x, out) }";
-        Definition feeds = Bequest.define(feeds("a"));
-        Definition edited = Bequest.define(feeds("a").replace("value.", "value.new_"));
-        Function<String, List<String>> one = name -> name.endsWith("dead-letter") ? List.of() : List.of(name);
-
-        assertThat(new Bequest(
-                                Bequest.define(queue),
-                                one,
-                                Bequest.define(queue.replace("out", "exit")),
-                                Approval.BY_NAME)
-                        .places())
-                .containsOnly(entry("in->x", "in->x"));
-        assertThat(new Bequest(feeds, one, edited, Approval.BY_SUCCESSOR).places())
-                .containsOnly(entry(FIRST, FIRST));
     }
 
     @Test

@@ -1,19 +1,14 @@
 package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.cluster.catalog.Definition;
-import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.engine.Stock;
-import dev.tidelock.model.End;
-import dev.tidelock.model.PlacementRule;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a change makes of the buffers that no put can reach. */
-class TokensTest {
+public class TokensTest {
     private static final String PASS = "filter<\"true\">";
     private static final String DEALERS_TURN = "lanes#1/sequencer#1/turn[1]->lanes#1/sequencer#1/turn[2]";
 
@@ -114,65 +109,7 @@ class TokensTest {
         assertThat(Bequest.of(open, closed).inheritance.lineage().stranded()).isEmpty();
     }
 
-    @Test
-    void aLayoutWithNoRecordOfThemStillTellsItemsFromTokens() {
-        Definition closed = Bequest.define("main(out, p) { fifo1(old, out) fifofull<0>(s, p) }");
-        Layout unknown = Bequest.withoutLineage(closed);
-        var item = new Stock(End.Kind.POP, "old->out", 1, 1, 0);
-        var token = new Stock(End.Kind.POP, "s->p", 1, 1, 0);
-
-        assertThat(Inheritance.undelivered(List.of(item, token), unknown, () -> closed))
-                .containsExactly(item);
-    }
-
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
-    @Test
-    void evenWhereATokenCanGetIntoTheirBuffer() {
-        Definition closed =
-                Bequest.define("main(out) { fifofull<0>(s, t) %s(t, old) fifo<9>(old, out) }".formatted(PASS));
-        var items = new Stock(End.Kind.POP, "old->out", 5, 5, 0);
-        assertThat(Bequest.holders(closed)).contains(items.name());
-
-        assumeThat(Inheritance.undelivered(List.of(items), Bequest.withoutLineage(closed), () -> closed))
-                .containsExactly(items);
-    }
-
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
-    @Test
-    void aRingThatAnEarlierReleaseHasHalfRestartedEndsWithOneToken() {
-        PlacementRule[] split = {at("in", "a"), at("out", "a"), at("ready[2]", "b")};
-        String row = lanes(3, "sync", "%s").replaceAll("main.*", "").replace("lanes(", "main(");
-        String turn = "sequencer#2/turn[1]->sequencer#2/turn[2]";
-        Definition before = Bequest.define(row.formatted("sync"), split);
-        assertThat(Bequest.holders(before)).contains(turn);
-
-        // Release 0.2.0 finds no heir for this ring, so the part that it has installed at site a has a new token.
-        Bequest rest = new Bequest(
-                before,
-                name -> name.equals(turn) ? List.of("token") : List.of(),
-                Bequest.define(row.formatted(PASS), split),
-                Approval.BY_SUCCESSOR);
-
-        assumeThat(rest.places()).isEmpty();
-    }
-
-    @Test
-    void theDefinitionIsNotReadForBuffersThatPutsReach() {
-        Layout layout = Bequest.withoutLineage(Bequest.define("main(in, out) { fifo1(in, out) }"));
-        List<Stock> held = List.of(new Stock(End.Kind.POP, "in->out", 1, 1, 0));
-
-        List<Stock> undelivered = Inheritance.undelivered(held, layout, () -> {
-            throw new AssertionError("the definition was read");
-        });
-
-        assertThat(undelivered).isEqualTo(held);
-    }
-
-    private static PlacementRule at(String nodes, String site) {
-        return new PlacementRule(nodes, site, null, false);
-    }
-
-    private static String lanes(int count, String first, String last) {
+    public static String lanes(int count, String first, String last) {
         return """
                 lanes(in, out) {
                   %s(in, a) xrouter(a, dealt[1..%3$d]) sequencer(dealt[1..%3$d])

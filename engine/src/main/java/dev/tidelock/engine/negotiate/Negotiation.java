@@ -7,7 +7,6 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.port.SavingPorts;
 import dev.tidelock.engine.proto.Messages;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Negotiation {
     final Region region;
     final CommitProtocol commit;
-    final SavingPorts savingPorts;
     final Tree tree;
     final Subtree subtree;
     final Offers offers;
@@ -33,10 +31,9 @@ public final class Negotiation {
     private @Nullable View view;
     private @Nullable LastCall lastCall;
 
-    public Negotiation(Region region, CommitProtocol commit, SavingPorts savingPorts) {
+    public Negotiation(Region region, CommitProtocol commit) {
         this.region = region;
         this.commit = commit;
-        this.savingPorts = savingPorts;
         this.tree = new Tree(this, region.own.fragment);
         this.subtree = new Subtree(this);
         this.offers = new Offers(this);

@@ -111,9 +111,6 @@ final class Subtree {
                 negotiation.commit.coordinator.lose(piece);
             }
         }
-        if (negotiation.savingPorts.showPlain(pieces())) {
-            negotiation.tree.spreadPlain();
-        }
         negotiation.offers.reportPieces();
         negotiation.dropView();
         negotiation.reservations.notePieces();

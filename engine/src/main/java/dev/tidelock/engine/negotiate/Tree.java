@@ -95,17 +95,7 @@ final class Tree {
         if (standing.getAsks()) {
             greet(neighbour);
         }
-        if (standing.getPlain()) {
-            spreadPlain();
-        }
         reconsider(neighbour);
-    }
-
-    /** See {@code SavingPorts}. */
-    void spreadPlain() {
-        if (negotiation.savingPorts.notePlain()) {
-            neighbours.forEach(this::greet);
-        }
     }
 
     void lose(int neighbour) {
@@ -120,7 +110,6 @@ final class Tree {
             Messages.Standing.Builder standing = Messages.Standing.newBuilder()
                     .setRootRank(rootRank)
                     .addAllPath(path)
-                    .setPlain(negotiation.savingPorts.isPlain())
                     .setAsks(!standings.containsKey(neighbour));
             region.send(neighbour, Messages.Message.newBuilder().setStanding(standing));
         }

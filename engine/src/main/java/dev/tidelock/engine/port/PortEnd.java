@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class PortEnd extends OwnEnd {
     private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final SavingPorts savingPorts;
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
@@ -59,9 +58,8 @@ public final class PortEnd extends OwnEnd {
     /** An earlier leader pledged the port, and what was committed under that is not known yet. */
     public boolean recovering;
 
-    public PortEnd(EndStore store, Region region, int index, SavingPorts savingPorts) {
+    public PortEnd(EndStore store, Region region, int index) {
         super(store, region, index);
-        this.savingPorts = savingPorts;
         this.generations = new Generations(this);
         for (Ledger ledger : store.ledgers()) {
             add(ledger);
@@ -78,7 +76,7 @@ public final class PortEnd extends OwnEnd {
 
     /** Whether a step may rely on the absence of a request here. */
     public boolean canBeReason() {
-        return savingPorts.contains(definition);
+        return region.part.store.savesAt(definition.name());
     }
 
     /** See {@link Admin#saveRequestsAt}. */

@@ -13,7 +13,6 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
-import dev.tidelock.engine.port.SavingPorts;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -220,13 +219,10 @@ final class AssembledPart {
     private void addRegions() {
         Map<String, Buffer> definitions = new HashMap<>();
         store.part().buffers().forEach(buffer -> definitions.put(buffer.name(), buffer));
-        List<String> listed = store.part().savingPorts();
-        Set<String> savingPorts = listed == null ? null : Set.copyOf(listed);
         for (Fragment fragment : store.part().fragments()) {
-            SavingPorts saving = new SavingPorts(fragment, savingPorts);
-            AssembledRegion region = new AssembledRegion(live, fragment, ends.size(), saving);
+            AssembledRegion region = new AssembledRegion(live, fragment, ends.size());
             regions.put(region.id, region);
-            fragment.ends().forEach(end -> addEnd(region, saving, definitions));
+            fragment.ends().forEach(end -> addEnd(region, definitions));
             region.schedule();
         }
     }
@@ -235,12 +231,12 @@ final class AssembledPart {
         ports.values().forEach(port -> port.lanes().forEach(work));
     }
 
-    private void addEnd(Region region, SavingPorts saving, Map<String, Buffer> definitions) {
+    private void addEnd(Region region, Map<String, Buffer> definitions) {
         EndStore stored = store.ends().get(ends.size());
         String name = stored.end().name();
         int index = region.own.ends.size();
         OwnEnd end = switch (stored.end().kind()) {
-            case PUT, TAKE -> ports.computeIfAbsent(name, absent -> new PortEnd(stored, region, index, saving));
+            case PUT, TAKE -> ports.computeIfAbsent(name, absent -> new PortEnd(stored, region, index));
             case PUSH, POP -> new BufferEnd(stored, region, index, requireNonNull(definitions.get(name)));
             case CELL -> new CellEnd(stored, region, index);
         };

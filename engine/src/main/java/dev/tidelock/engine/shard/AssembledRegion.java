@@ -8,7 +8,6 @@ import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.negotiate.Negotiation;
 import dev.tidelock.engine.part.LivePart;
-import dev.tidelock.engine.port.SavingPorts;
 import dev.tidelock.model.Fragment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +17,10 @@ final class AssembledRegion extends Region implements Topology {
     final CommitProtocol commit;
     final Negotiation negotiation;
 
-    AssembledRegion(LivePart part, Fragment fragment, int firstEnd, SavingPorts savingPorts) {
+    AssembledRegion(LivePart part, Fragment fragment, int firstEnd) {
         super(part, fragment, firstEnd);
         this.commit = new CommitProtocol(this, this);
-        this.negotiation = new Negotiation(this, commit, savingPorts);
+        this.negotiation = new Negotiation(this, commit);
     }
 
     @Override

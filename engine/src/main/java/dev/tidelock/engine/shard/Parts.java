@@ -227,6 +227,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void listSavingPorts(long deployment, List<String> ports, Runnable saved) {
+        change(deployment, saved, part -> part.live.write(new Effect.SaveAt(ports)));
+    }
+
+    @Override
     public void count(long deployment, Consumer<List<Stock>> saved) {
         AssembledPart part = parts.get(deployment);
         List<Stock> stocks = part == null ? List.of() : Stocks.count(part.store);

@@ -60,6 +60,9 @@ public sealed interface Effect {
     /** The part has decided so many steps in all, on this shard and those that it has moved from. */
     record Steps(long count) implements Effect {}
 
+    /** Gives a part the {@link Part#savingPorts} that it was installed without. */
+    record SaveAt(List<String> ports) implements Effect {}
+
     /** Only release 0.3 wrote it, for a wait at the end of a change. It changes nothing. */
     record Returns(boolean awaited) implements Effect {}
 

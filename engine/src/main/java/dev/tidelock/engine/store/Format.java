@@ -52,6 +52,7 @@ public final class Format {
     // From version 5 on.
     static final int SINCE_ARRIVAL = 33;
     static final int TIME = 34;
+    static final int SAVE_AT = 39;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable state of one part: its ends, and the rounds that are not finished. */
 public final class PartStore {
-    private final Effect.Install install;
+    private Effect.Install install;
+    private @Nullable Set<String> savingPorts;
     private final List<EndStore> ends = new ArrayList<>();
     private final Map<RoundId, Effect.Prepare> prepared = new LinkedHashMap<>();
     private final Map<RoundId, Effect.Commit> commits = new LinkedHashMap<>();
@@ -43,7 +45,7 @@ public final class PartStore {
     }
 
     PartStore(Effect.Install install) {
-        this.install = install;
+        define(install);
         Map<String, Items> buffers = new HashMap<>();
         for (Fragment fragment : part().fragments()) {
             for (End end : fragment.ends()) {
@@ -53,6 +55,17 @@ public final class PartStore {
                 ends.add(new EndStore(ends.size(), end, items, sharing));
             }
         }
+    }
+
+    private void define(Effect.Install next) {
+        install = next;
+        List<String> listed = next.part().savingPorts();
+        savingPorts = listed == null ? null : Set.copyOf(listed);
+    }
+
+    /** See {@link Part#savingPorts}. */
+    public boolean savesAt(String port) {
+        return savingPorts == null || savingPorts.contains(port);
     }
 
     public Part part() {
@@ -130,6 +143,10 @@ public final class PartStore {
     void apply(Effect effect) {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
+            case Effect.SaveAt saving -> {
+                Part listed = part().savingAt(saving.ports());
+                define(new Effect.Install(listed, Json.write(listed)));
+            }
             case Effect.Steps counted -> steps = counted.count();
             case Effect.Returns _ -> {}
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());

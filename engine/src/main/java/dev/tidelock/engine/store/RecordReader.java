@@ -78,6 +78,7 @@ public final class RecordReader {
         return switch (tag) {
             case Format.USE -> use();
             case Format.SELECT -> new Effect.Select(number());
+            case Format.SAVE_AT -> new Effect.SaveAt(list(in::readString));
             case Format.STEPS -> new Effect.Steps(number());
             case Format.RETURNS -> new Effect.Returns(small() != 0);
             case Format.DONE -> new Effect.Done(end(), small(), number());

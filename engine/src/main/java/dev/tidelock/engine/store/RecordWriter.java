@@ -72,6 +72,12 @@ public final class RecordWriter {
                 use(use);
             }
             case Effect.Select select -> numbers(Format.SELECT, select.deployment());
+            case Effect.SaveAt saving -> {
+                numbers(Format.SAVE_AT, saving.ports().size());
+                for (String port : saving.ports()) {
+                    out.writeStringNoTag(port);
+                }
+            }
             case Effect.Steps steps -> {
                 number(Format.STEPS);
                 number(steps.count());

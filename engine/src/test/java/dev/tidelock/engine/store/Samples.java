@@ -64,6 +64,7 @@ final class Samples {
         return List.of(
                 new Effect.Since(IN, 0, 43, -7_000_000_000L, true),
                 new Effect.Time(9_000_000_000L),
+                new Effect.SaveAt(List.of("in", "out")),
                 new Effect.Enter(Stage.STOCKED),
                 new Effect.Enter(Stage.PAUSED));
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Limits;
 import dev.tidelock.model.Value;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -211,8 +212,11 @@ class DurableWaitingTest {
     }
 
     @Test
-    void aPartStoredWithoutItsListLearnsThatItNeedsToSaveNothing() {
+    void aPartStoredWithoutItsListSavesNothingOnceItIsToldSo() {
         cluster = Lockstep.withoutSavingPorts("(in, out) { sync(in, m) sync(m, out) }", "in=0 m=1 out=2");
+        var admin = cluster.host(2).engine.admin();
+        admin.listSavingPorts(admin.report().getFirst().deployment(), List.of(), () -> {});
+        cluster.run(50);
         cluster.elect(2);
         Service reader = cluster.open("out", "reader");
         cluster.run(1000);

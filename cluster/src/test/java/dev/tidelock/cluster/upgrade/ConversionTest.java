@@ -1,0 +1,139 @@
+package dev.tidelock.cluster.upgrade;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.Bequest;
+import dev.tidelock.cluster.control.Inheritance.Found;
+import dev.tidelock.cluster.control.Layouts;
+import dev.tidelock.cluster.control.TokensTest;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Succession.Holder;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.PlacementRule;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What a conversion decides. {@code StoredSamplesTest} and the fault scripts run it on the folders of real releases. */
+public class ConversionTest {
+    private static final String PASS = "filter<\"true\">";
+    private static final String START = "sequencer#2/turn[3]->sequencer#2/turn[1]";
+    private static final String SECOND = "sequencer#2/turn[1]->sequencer#2/turn[2]";
+
+    private interface Rule {
+        Map<Holder, Holder> heirs(RecordedChange change) throws Conversion.AmbiguousException;
+    }
+
+    @Test
+    void itemsFromAPortThatIsGoneAreToldFromTokens() {
+        assertThat(stranded("main(out, p) { fifo1(old, out) fifofull<0>(s, p) }", "s->p", 1, "0"))
+                .containsExactly("old->out");
+    }
+
+    @Test
+    void evenWhereATokenCanGetIntoTheirBuffer() {
+        String row =
+                "main(out) { fifofull<0>(s, t) %s(t, old) fifo<9>(old, x) %<s(x, y) fifo1(y, out) }".formatted(PASS);
+
+        assertThat(stranded(row, "old->x", 5, "0")).containsExactly("old->x", "y->out");
+        assertThat(stranded(row, "old->x", 1, "7")).containsExactly("old->x", "y->out");
+        assertThat(stranded(row, "old->x", 1, "0")).isEmpty();
+    }
+
+    @Test
+    void aChangeThatAnEarlierReleaseRecordedIsFinishedByItsRules() {
+        String queue = "main(in, out) { fifo<9>(in, x) sync(x, out) }";
+        String row = "main(in, out) { transformer<\"value.a\">(in, x) fifo<9>(x, y) transformer<\"value.b\">(y, out) }";
+        Definition renamed = Bequest.define(queue.replace("out", "exit"));
+        Definition edited = Bequest.define(row.replace("value.", "value.new_"));
+
+        assertThat(finish(Bequest.define(queue), "in->x", renamed, RecordedChange::heirsByName))
+                .containsOnly(entry("in->x", "in->x"));
+        assertThat(finish(Bequest.define(row), "x->y", edited, change -> change.successors(Set.of(), List.of())))
+                .containsOnly(entry("x->y", "x->y"));
+        assertThatThrownBy(() -> finish(Bequest.define(queue), "in->x", edited, RecordedChange::heirsByName))
+                .hasMessageContaining("what in->x holds has no place");
+    }
+
+    @Test
+    void aRingThatAnEarlierReleaseHasHalfInstalledEndsWithOneToken() {
+        assertThat(restOfRing(1)).as("it was started afresh").isEmpty();
+        assertThat(restOfRing(0)).as("it kept its token").containsOnly(entry(SECOND, SECOND));
+        assertThatThrownBy(() -> restOfRing(2)).hasMessageContaining("do not show whether the ring");
+    }
+
+    @Test
+    void aPartWithoutItsListGetsTheSavingPortsOfItsWholeRegion() {
+        Definition listed = Bequest.define(
+                "main(in, out) { lossy(in, m) sync(m, out) }", at("in", "a"), at("m", "b"), at("out", "c"));
+        Plan plan = listed.plan();
+        List<Part> parts = plan.parts().stream()
+                .map(part -> new Part(part.connector(), 1, part.shard(), part.fragments(), part.buffers(), null))
+                .toList();
+        var old = new Definition(
+                listed.connector(),
+                listed.placement(),
+                new Plan(parts, plan.portShards(), 1, parts.size(), plan.nodes()));
+
+        assertThat(requireNonNull(SavingPorts.addedTo(old)).plan().parts())
+                .extracting(Part::savingPorts)
+                .containsOnly(List.of("out"));
+        assertThat(SavingPorts.addedTo(listed)).isNull();
+    }
+
+    /** The layout of a connector of release 0.2, once it has been converted while its buffers held copies of that value. */
+    public static Layout converted(Definition definition, List<Found> stocks, String value) {
+        Layout layout = Layouts.of(1, "", definition);
+        var lineage = new UnrecordedLineage(definition);
+        Set<String> withItems = lineage.withItems(
+                layout, stocks, found -> Collections.nCopies((int) found.stock().items(), value));
+        return layout.withLineage(lineage.assumed(withItems, Found.stocks(stocks)));
+    }
+
+    private static List<String> stranded(String treo, String buffer, int items, String value) {
+        var held = new Found(0, new Stock(End.Kind.POP, buffer, items, items, 0));
+        return requireNonNull(
+                        converted(Bequest.define(treo), List.of(held), value).lineage())
+                .stranded();
+    }
+
+    /** Where a token that was at site b goes, if the new part at site a, where the ring starts, has so many. */
+    private static Map<String, String> restOfRing(int tokens) {
+        PlacementRule[] split = {at("in", "a"), at("out", "a"), at("ready[2]", "b")};
+        String row = TokensTest.lanes(3, "sync", "%s").replaceAll("main.*", "").replace("lanes(", "main(");
+        Definition after = Bequest.define(row.formatted(PASS), split);
+        int installed = requireNonNull(after.buffers().get(START)).readerShard();
+        assertThat(requireNonNull(after.buffers().get(SECOND)).readerShard()).isNotEqualTo(installed);
+        List<Stock> found = List.of(new Stock(End.Kind.POP, START, tokens, 0, 0));
+        return finish(
+                Bequest.define(row.formatted("sync"), split),
+                SECOND,
+                after,
+                change -> change.successors(Set.of(installed), found));
+    }
+
+    private static Map<String, String> finish(Definition before, String holder, Definition after, Rule rule) {
+        return new Bequest(before, name -> name.equals(holder) ? List.of(name) : List.of(), after, stocks -> {
+                    try {
+                        return rule.heirs(new RecordedChange(
+                                Layouts.of(1, "", before), before, Layouts.of(2, "", after), after, stocks));
+                    } catch (Conversion.AmbiguousException e) {
+                        throw new IllegalStateException(e);
+                    }
+                })
+                .places();
+    }
+
+    private static PlacementRule at(String nodes, String site) {
+        return new PlacementRule(nodes, site, null, false);
+    }
+}

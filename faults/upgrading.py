@@ -1,0 +1,34 @@
+"""Three servers that begin on an earlier release, and are then started on this one."""
+
+from pathlib import Path
+
+import cluster as library
+from cluster import require, until
+from servers_by_hand import ByHand
+
+
+class Upgrading(ByHand):
+    def __init__(self, old: str, sites: str = "abc") -> None:
+        """`old` is the earlier release's bin/tidelock."""
+        require(old, "give --old")
+        super().__init__(heap="512m")
+        self._sites = sites
+        self._new, library.TIDELOCK = library.TIDELOCK, Path(old).absolute()
+
+    def launch_all(self) -> None:
+        for server, site in enumerate(self._sites):
+            self.launch(server, [0, 1, 2], "--expect", 3, "--machine", f"m{server}", site=site)
+
+    def start_all(self) -> None:
+        self.launch_all()
+        require(self.becomes_healthy(3), self.waits())
+
+    def crash_and_upgrade(self) -> None:
+        self.kill_everything()
+        library.TIDELOCK = self._new
+
+    def states(self) -> set[str]:
+        return {connector["state"] for connector in self.status().get("connectors", [])}
+
+    def settles(self) -> bool:
+        return until(lambda: self.states() == {"running"}, 60)

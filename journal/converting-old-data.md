@@ -1,0 +1,41 @@
+# Data of earlier releases is converted once
+
+## The problem
+
+Releases 0.1.0 and 0.2.0 recorded less than later code needs. Release 0.3.0 made up for that at each use: three sets of rules in `Inheritance`, a flag through
+`Fates`, a guess in `undeploy`, a loop in the catalog's review, and a message between fragments that said that a region needs no saved requests.
+Three known issues came of it. All three were reproduced on folders that the real 0.2.0 wrote.
+
+| Bug | In 0.3.0 | Script |
+|---|---|---|
+| A plain `undeploy` took items for tokens, once their put port was gone. | It said "dropped 0", and five items were gone. | `upgrade_drops_items_among_tokens` |
+| A ring that 0.2.0 had half restarted kept its old token too. | Two tokens | `upgrade_doubles_token` |
+| Nothing said where a closed port's outcomes were. | 404 for a repeat | `old_undeploy_hides_outcome` |
+
+## When to convert
+
+| Option | Verdict |
+|---|---|
+| Rewrite each folder at its start | Not built. No folder has the facts: a region's rules are in the catalog, and its items on several shards. Copies would also have to rewrite alike from different log positions. |
+| All connectors, before the catalog answers anything | Not built. Shards need the catalog to start, and one shard that is away would stop every deploy. |
+| **Each connector, as the first stage of its rollout** | Chosen. It gets that stage's lock, retries and fenced orders. The mark is in the row, so it travels with a backup. |
+
+A move or an install that was under way ends first, since it needs nothing that is missing.
+
+## The rules
+
+**Tokens or items.** Counting every token as an item would have made each old sequencer need `--force`, and refused changes that were accepted before. So the
+conversion compares values: what a connector holds beyond the tokens that it starts with counts as items, there and in all buffers behind. The first plan
+looked at a running connector, which can miss an item between two shards. It now pauses the connector. If it cannot read, everything counts.
+
+**A half-installed change.** Keeping 0.2.0's matching would have cost about 900 lines. The installed parts have fired since, so they no longer hold what they
+were given, but a ring's tokens cannot have left them. Their number tells whether the ring was kept or started afresh. If it fits neither, the change stops and asks.
+
+**Saving ports.** A part without a list saves at every port, which is only slower. The catalog has the whole region, and sends the list as one effect. Deploying the
+same plan again would have needed no effect, but room for a second copy of all items.
+
+## What is left
+
+- An item that has the very bytes of a token, and has taken the place of one that left, passes for it.
+- If 0.3.0 has changed such a connector, or refused to, it recorded its own guess. That cannot be told from a true record.
+- Items in a half-installed change of 0.2.0 go where today's matching says. Only rings are checked against the installed parts.
