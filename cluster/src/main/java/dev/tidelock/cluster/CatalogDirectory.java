@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
@@ -83,7 +84,8 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
 
     @Override
     public String clusterId() {
-        return view.get().clusterId();
+        Catalog catalog = view.get();
+        return catalog.clusterId() + RestoreMark.in(catalog).id();
     }
 
     @Override

@@ -33,6 +33,8 @@ public interface ClusterAdmin {
 
     Status.Reply status(Status request);
 
+    BackupAdmin backups();
+
     Top.Reply top(Top request);
 
     Balance.Reply balance(Balance request);

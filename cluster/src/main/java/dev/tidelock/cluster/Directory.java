@@ -26,7 +26,7 @@ public interface Directory {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Tells this cluster from every other. */
+    /** Tells this cluster from every other, and from itself before its latest restore. */
     default String clusterId() {
         return "";
     }

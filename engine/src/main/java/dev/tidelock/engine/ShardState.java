@@ -39,8 +39,24 @@ public interface ShardState {
         return lead(term, nowNanos, Quarters.ENDLESS);
     }
 
+    /** Begins to read the backup that is to replace this state, which itself stays as it is. */
+    Loader load();
+
+    /** Reads a {@link Snapshot} of this shard from another cluster, piece by piece. No piece at all gives an empty state. */
+    interface Loader {
+        void add(ByteString piece) throws IOException;
+
+        /**
+         * The new state. It has no saved requests, and uses no step id or term of either cluster again.
+         *
+         * @param backupTerm of the leader that captured the snapshot
+         */
+        ShardState finish(long backupTerm) throws IOException;
+    }
+
     /** The state at one point of the log. */
     interface Snapshot {
+        /** It flushes the stream between stretches that later snapshots are likely to repeat. */
         void writeTo(OutputStream out) throws IOException;
     }
 }

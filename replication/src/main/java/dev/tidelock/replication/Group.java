@@ -26,8 +26,10 @@ public interface Group extends Appender, AutoCloseable {
     }
 
     /** A pause in a leader's commits. */
-    @FunctionalInterface
     interface Hold {
+        /** Lets commits go on. */
+        void cancel();
+
         /**
          * Lets commits go on, and gives the state that was the group's latest committed one throughout the hold. It fails
          * if the hold has run out, or if another copy may have led meanwhile.

@@ -19,6 +19,11 @@ public interface StateMachine {
      */
     void apply(ByteBuffer record);
 
+    /** False while the latest records are only part of a change. The log is then kept, and the snapshot is put off. */
+    default boolean canSnapshot() {
+        return true;
+    }
+
     /** Captures the state as of the last record applied. Keep it quick: the result is written by another thread. */
     Snapshot snapshot();
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cli.backup.Transfers;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.model.Json;
@@ -69,6 +70,17 @@ final class ClusterOption {
 
     <T> T call(String method, Object request, Class<T> replyType) {
         return readReply(call(method, request), replyType);
+    }
+
+    /** For many calls in a row. */
+    static Transfers.Admin admin(Tidelock connection) {
+        return new Transfers.Admin() {
+            @Override
+            public <T> T call(String method, Object request, Class<T> reply) {
+                return readReply(
+                        connection.admin().call(method, Json.write(request).toStringUtf8()), reply);
+            }
+        };
     }
 
     /** The servers may be of a later release, whose replies have more fields. */

@@ -54,6 +54,8 @@ public final class RootCommand {
             FaultCommand.class,
             ServerCommand.class,
             CredentialsCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             BalancerCommand.class,
             DrainCommand.class,
             RemoveCommand.class,

@@ -2,6 +2,7 @@ package dev.tidelock.cli.command;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Speaks up on stderr if some work has not ended after a moment, and now and then after that. Close it to end it. */
 final class Slow implements AutoCloseable {
@@ -26,7 +27,11 @@ final class Slow implements AutoCloseable {
     }
 
     static Slow saying(String work) {
-        return new Slow(taken -> Output.note("%s (%d s)...".formatted(work, taken.toSeconds())));
+        return showing(() -> work);
+    }
+
+    static Slow showing(Supplier<String> work) {
+        return new Slow(taken -> Output.note("%s (%d s)...".formatted(work.get(), taken.toSeconds())));
     }
 
     @Override

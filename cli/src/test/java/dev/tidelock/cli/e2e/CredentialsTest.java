@@ -40,6 +40,12 @@ class CredentialsTest {
             anonymous.run("status").exits(1);
             writer.ok("put", "queue/in", 1);
             writer.run("take", "queue/out").exits(1);
+            Path backups = folder.resolve("backups");
+            writer.run("backup", backups).exits(1);
+            admin.ok("backup", backups);
+            admin.ok("undeploy", "queue", "--force");
+            writer.run("restore", backups).exits(1);
+            admin.ok("restore", backups);
             assertThat(admin.ok("take", "queue/out").lines()).containsExactly("1");
         }
     }

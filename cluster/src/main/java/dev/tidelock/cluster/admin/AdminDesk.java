@@ -2,6 +2,7 @@ package dev.tidelock.cluster.admin;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
+import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.StaleVersionException;
@@ -165,6 +166,11 @@ public final class AdminDesk implements ClusterAdmin {
     }
 
     @Override
+    public BackupAdmin backups() {
+        return new BackupDesk(this, calls, leaderCalls);
+    }
+
+    @Override
     public Top.Reply top(Top request) {
         Catalog catalog = fresh();
         try {
@@ -215,7 +221,7 @@ public final class AdminDesk implements ClusterAdmin {
     }
 
     /** Refreshes the view afterwards, so that this server routes by the change as soon as it has answered. */
-    private <Q, R> R change(Method<Q, R> method, Subject subject, Q request, Duration patience) {
+    <Q, R> R change(Method<Q, R> method, Subject subject, Q request, Duration patience) {
         ByteString body = Codec.write(request);
         ByteString reply = versioned(made -> {
             Changes.Answer answer = leaderCalls.call(
@@ -253,7 +259,7 @@ public final class AdminDesk implements ClusterAdmin {
         return view.get();
     }
 
-    private Catalog fresh() {
+    Catalog fresh() {
         if (!view.known()) {
             throw Waiting.unavailable("this server has not found its cluster yet: it waits for the founding servers");
         }

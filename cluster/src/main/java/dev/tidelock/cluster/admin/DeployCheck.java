@@ -1,16 +1,13 @@
 package dev.tidelock.cluster.admin;
 
-import com.google.common.hash.Hashing;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.catalog.Digests;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.PlanException;
-import dev.tidelock.model.Connector;
-import dev.tidelock.model.Json;
-import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +40,11 @@ final class DeployCheck {
     }
 
     private Controller.Checked checkMeaning(Deploy request) {
-        String meaning = digest(withoutOrigins(request.connector()));
+        String meaning = Digests.ofMeaning(request.connector());
         if (!request.force()) {
             deadlocks.require(request.name(), request.connector(), meaning);
         }
-        return new Controller.Checked(request, digest(List.of(meaning, request.placement())));
+        return new Controller.Checked(request, Digests.ofDeploy(meaning, request.placement()));
     }
 
     static void requireName(@Nullable String name) {
@@ -55,21 +52,6 @@ final class DeployCheck {
             throw bad("a connector's name has 1 to " + NAME_LENGTH + " ASCII letters, digits, '_', '-' and '.',"
                     + " and does not start with '-' or '.'");
         }
-    }
-
-    /** The same text in another folder, or with a comment added, is the same connector. */
-    private static Connector withoutOrigins(Connector connector) {
-        return new Connector(
-                connector.nodes(),
-                connector.ports(),
-                connector.channels().stream()
-                        .map(channel ->
-                                new Connector.Channel(channel.primitive(), channel.inputs(), channel.outputs(), ""))
-                        .toList());
-    }
-
-    private static String digest(Object value) {
-        return Hashing.sha256().hashBytes(Json.write(value).toByteArray()).toString();
     }
 
     private static ClusterException bad(String message) {

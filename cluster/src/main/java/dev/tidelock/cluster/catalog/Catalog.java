@@ -258,6 +258,13 @@ public record Catalog(
         return deployment == null || deployment.stage() == Deployment.Stage.STOPPED ? null : deployment;
     }
 
+    /** The names of those that are {@linkplain #deployed deployed}. */
+    public List<String> connectors() {
+        return deployments.rows().keySet().stream()
+                .filter(name -> deployed(name) != null)
+                .toList();
+    }
+
     /** As {@link #deployed}, for a name that a user gave. */
     public Deployment requireDeployed(@Nullable String name) {
         Deployment deployment = name == null ? null : deployed(name);

@@ -6,17 +6,24 @@ import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.replication.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One of the catalog's own copies: the catalog, and the definitions of the layouts that it names. */
 public final class CatalogMachine implements StateMachine {
     /** A log record, or a snapshot. Definitions are packed, by the id of their layout. */
-    public record Entry(Catalog delta, Map<Long, ByteString> definitions) {}
+    public record Entry(Catalog delta, Map<Long, ByteString> definitions) implements Snapshot {
+        @Override
+        public void writeTo(OutputStream output) throws IOException {
+            Codec.write(this).writeTo(output);
+        }
+    }
 
     /** Hears of this copy's terms as leader, on the apply thread. */
     public interface Leading {
@@ -57,8 +64,7 @@ public final class CatalogMachine implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
-        Entry whole = new Entry(catalog, Map.copyOf(definitions));
-        return output -> Codec.write(whole).writeTo(output);
+        return new Entry(catalog, new TreeMap<>(definitions));
     }
 
     @Override

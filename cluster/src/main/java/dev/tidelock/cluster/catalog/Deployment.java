@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.catalog;
 
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,18 @@ public record Deployment(
 
     public Deployment withToldTo(String callId) {
         return new Deployment(name, stage, layout, other, move, dropped, callId, steps);
+    }
+
+    public Deployment withLayouts(UnaryOperator<Layout> change) {
+        return new Deployment(
+                name,
+                stage,
+                change.apply(layout),
+                other == null ? null : change.apply(other),
+                move,
+                dropped,
+                toldTo,
+                steps);
     }
 
     Deployment withSteps(@Nullable StepCount count) {

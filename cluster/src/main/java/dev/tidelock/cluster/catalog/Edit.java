@@ -14,10 +14,12 @@ public final class Edit {
     private final Map<String, Table.Row<String>> settings = new HashMap<>();
     private final Map<Long, ByteString> definitions = new HashMap<>();
     private String clusterId;
+    private long version;
 
     public Edit(Catalog base) {
         this.base = base;
         this.clusterId = base.clusterId();
+        this.version = base.version() + 1;
     }
 
     /** The catalog before this edit. */
@@ -26,7 +28,12 @@ public final class Edit {
     }
 
     public long version() {
-        return base.version() + 1;
+        return version;
+    }
+
+    /** Gives this edit a version above that one too. It must come before any row. */
+    public void markBeyond(long other) {
+        version = Math.max(base.version(), other) + 1;
     }
 
     public void nameCluster(String id) {
@@ -49,7 +56,11 @@ public final class Edit {
     }
 
     public void put(long layout, Definition definition) {
-        definitions.put(layout, Codec.pack(definition));
+        putPacked(layout, Codec.pack(definition));
+    }
+
+    public void putPacked(long layout, ByteString definition) {
+        definitions.put(layout, definition);
     }
 
     public void put(RecentCall call) {
@@ -58,6 +69,16 @@ public final class Edit {
 
     public void setVersion(Subject subject, String next) {
         settings.put(subject.key(), new Table.Row<>(version(), next));
+    }
+
+    public void put(RestoreMark mark) {
+        settings.put(RestoreMark.ID, new Table.Row<>(version(), mark.id()));
+        settings.put(RestoreMark.STAGE, new Table.Row<>(version(), mark.stage().name()));
+    }
+
+    /** Unlike {@link #put(Deployment)}, it keeps nothing of the row before. */
+    public void replace(Deployment deployment) {
+        deployments.put(deployment.name(), new Table.Row<>(version(), deployment));
     }
 
     public void setBalancing(boolean on) {
@@ -70,7 +91,11 @@ public final class Edit {
     }
 
     public boolean isEmpty() {
-        return servers.isEmpty() && shards.isEmpty() && deployments.isEmpty() && settings.isEmpty();
+        return servers.isEmpty()
+                && shards.isEmpty()
+                && deployments.isEmpty()
+                && settings.isEmpty()
+                && definitions.isEmpty();
     }
 
     public CatalogMachine.Entry entry() {

@@ -197,6 +197,10 @@ public record Layout(
         return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, server, format);
     }
 
+    public Layout withDigest(String next) {
+        return new Layout(id, next, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt);
+    }
+
     public Layout withLineage(Lineage inherited) {
         return new Layout(id, digest, size, parts, ports, closedPorts, fragments, buffers, inherited, keptAt, format);
     }
@@ -256,6 +260,11 @@ public record Layout(
     /** Whether it is what an undeploy has left. */
     public boolean hasRetired() {
         return fragments.isEmpty();
+    }
+
+    /** This layout once no shard has anything of it. */
+    public Layout erased() {
+        return new Layout(id, digest, size, List.of(), Map.of(), Map.of(), List.of(), List.of(), Lineage.NONE, null);
     }
 
     /** All that must be remembered of a layout that no longer runs. */

@@ -66,6 +66,12 @@ public record Shard(
         return new Shard(id, site, siteDurable, home, copies, next, joining, lentIfAmong(next));
     }
 
+    /** Takes on the site, kind and home of {@code wanted}, and moves to its copies. */
+    public Shard becoming(Shard wanted) {
+        return new Shard(id, wanted.site, wanted.siteDurable, wanted.home, copies, target, joiners, null)
+                .movingTo(wanted.copies);
+    }
+
     public Shard restingOn(List<String> next) {
         return new Shard(id, site, siteDurable, home, next, List.of(), List.of(), lentIfAmong(next));
     }

@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
  */
 public record Subject(String label, ToLongFunction<Catalog> stamp, Consumer<Catalog> require) {
     public static final Subject BALANCER = new Subject("the balancer", _ -> 1, _ -> {});
+    public static final Subject RESTORE = new Subject("the restore", _ -> 1, _ -> {});
 
     private static final int ID_LENGTH = 500;
 

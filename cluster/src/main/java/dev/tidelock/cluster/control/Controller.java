@@ -90,6 +90,7 @@ public final class Controller implements Copy.CatalogDuty {
             Departures departures,
             Moves moves,
             Balancing balancing,
+            Restores restores,
             ExecutorService threads) {}
 
     private interface Change<Q, R> {
@@ -148,6 +149,16 @@ public final class Controller implements Copy.CatalogDuty {
             return view.deltaSince(version);
         });
 
+        serve(Restores.LOAD, (term, piece) -> term.restores().load(piece));
+        serveChange(
+                Restores.BEGIN,
+                _ -> Subject.RESTORE,
+                (term, request, _) -> term.restores().begin(request));
+        serve(Restores.FINISH, (term, request) -> term.restores().finish(request));
+        serveChange(
+                Restores.ABANDON,
+                _ -> Subject.RESTORE,
+                (term, _, _) -> term.restores().abandon());
         serve(TOP, (term, _) -> term.balancing().top());
         serveChange(
                 BALANCE,
@@ -301,6 +312,7 @@ public final class Controller implements Copy.CatalogDuty {
                 new Departures(writer, view),
                 moves,
                 balancing,
+                new Restores(writer, roster, deployer, calls, leaders),
                 threads);
         threads.execute(() -> {
             Waiting.result(reconciled);

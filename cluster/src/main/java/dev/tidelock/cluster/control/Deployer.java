@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
@@ -209,6 +210,9 @@ final class Deployer {
 
     /** Plans on the edit's catalog, which has the load of every deploy decided before, and so spreads them evenly. */
     private Placed place(Edit edit, Recipe recipe, @Nullable Layout running) {
+        if (RestoreMark.isUnfinished(edit.base())) {
+            throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.UNFINISHED);
+        }
         Slots slots = new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites());
         Integer home = running == null ? null : slots.keep(running);
         boolean deadLetters =

@@ -84,7 +84,7 @@ final class Slots {
 
     /** A shard first forms with all its copies, so it can have none on a server that is down. */
     private Shard requireWhole(Shard shard) {
-        List<Server> active = active();
+        List<Server> active = active(catalog);
         List<Server> chosen = active.stream()
                 .filter(server -> shard.copies().contains(server.id()))
                 .toList();
@@ -97,14 +97,14 @@ final class Slots {
         return shard;
     }
 
-    private List<Server> active() {
+    static List<Server> active(Catalog catalog) {
         return catalog.servers().stream()
                 .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
                 .map(Enrolment::server)
                 .toList();
     }
 
-    private static boolean areEnough(List<Server> servers, List<Server> active) {
+    static boolean areEnough(List<Server> servers, List<Server> active) {
         return machines(servers) >= Math.min(Shard.COPIES, machines(active))
                 && servers.size() >= Math.min(Shard.COPIES, active.size());
     }
@@ -144,7 +144,7 @@ final class Slots {
     }
 
     private void offerUnmade(String site, PrimitiveIterator.OfInt ids) {
-        List<Server> active = active();
+        List<Server> active = active(catalog);
         List<Server> there =
                 active.stream().filter(server -> server.site().equals(site)).toList();
         // A site that does not exist is left to the planner, which names the sites that do.

@@ -112,6 +112,10 @@ public final class Copy implements LocalCopy {
         return group.join();
     }
 
+    StateMachine machine() {
+        return machine;
+    }
+
     boolean started() {
         return group.isDone() && !group.isCompletedExceptionally();
     }

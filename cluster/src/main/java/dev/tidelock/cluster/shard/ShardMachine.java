@@ -15,6 +15,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -25,10 +26,11 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One copy of a shard: the engine's durable state, and for each connector the version of the catalog at which it last
- * took an order. A record's first byte says which of the two it changes.
+ * took an order. A record's first byte says which of the two it changes, or that it is a piece of a backup.
  */
 final class ShardMachine implements StateMachine {
     /** The first differs only in the engine's part, which tells the two apart itself. */
@@ -36,6 +38,10 @@ final class ShardMachine implements StateMachine {
 
     private static final byte ENGINE_RECORD = 1;
     private static final byte FENCE_RECORD = 2;
+    private static final byte LOAD_RECORD = 3;
+
+    /** In place of a connector's name: the fence of the latest restore, which concerns the whole shard. */
+    private static final String WHOLE_SHARD = "";
 
     /** Hears of this copy's terms as leader, on the apply thread. */
     interface Leading {
@@ -55,6 +61,21 @@ final class ShardMachine implements StateMachine {
         }
     }
 
+    /** A backup takes only the state, since the fences are versions of this cluster's catalog. */
+    record Captured(Map<String, Long> fences, ShardState.Snapshot state) implements Snapshot {
+        @Override
+        public void writeTo(OutputStream output) throws IOException {
+            DataOutputStream header = new DataOutputStream(output);
+            header.writeInt(SNAPSHOT_FORMAT);
+            header.writeInt(fences.size());
+            for (Map.Entry<String, Long> fence : fences.entrySet()) {
+                header.writeUTF(fence.getKey());
+                header.writeLong(fence.getValue());
+            }
+            state.writeTo(output);
+        }
+    }
+
     private final Leading leading;
     private final Feeds feeds;
     private final Overflow overflow;
@@ -70,6 +91,7 @@ final class ShardMachine implements StateMachine {
     /** The turns of this term whose records have yet to commit. */
     private Queue<Turn> ownTurns = new ConcurrentLinkedQueue<>();
 
+    private Load load = new Load();
     private HeapQuarters quarters = new HeapQuarters();
     private volatile boolean used;
     private volatile long installs;
@@ -93,6 +115,20 @@ final class ShardMachine implements StateMachine {
                 .putLong(stamp)
                 .put(name)
                 .array();
+    }
+
+    static byte[] loadRecord(Load.Piece piece) {
+        return piece.toRecord(LOAD_RECORD);
+    }
+
+    /** That of the latest piece which replaced the state, or 0. */
+    synchronized long loadedStamp() {
+        return fences.getOrDefault(WHOLE_SHARD, 0L);
+    }
+
+    /** Why a piece that has been applied did not count; null if it did. */
+    synchronized @Nullable String objectionTo(Load.Piece piece) {
+        return loadedStamp() == piece.stamp() ? null : load.objectionTo(piece);
     }
 
     /** Whether anything was ever deployed here. Any thread may ask. */
@@ -131,6 +167,7 @@ final class ShardMachine implements StateMachine {
                 used = true;
                 ordered = true;
             }
+            case LOAD_RECORD -> applyPiece(Load.Piece.read(record));
             default -> throw new IllegalStateException("a record of kind " + kind + " needs a later release");
         }
         if (feeds.anyOpen()) {
@@ -139,20 +176,25 @@ final class ShardMachine implements StateMachine {
         installs = state.installs();
     }
 
+    private void applyPiece(Load.Piece piece) {
+        ShardState whole = piece.stamp() > loadedStamp() ? load.add(piece, current()) : null;
+        if (whole != null) {
+            feeds.endAll();
+            state = whole;
+            fences.put(WHOLE_SHARD, piece.stamp());
+            whole.parts().forEach(part -> fences.put(part.connector(), piece.stamp()));
+            used = true;
+        }
+    }
+
+    @Override
+    public synchronized boolean canSnapshot() {
+        return !load.isUnderWay();
+    }
+
     @Override
     public synchronized Snapshot snapshot() {
-        Map<String, Long> captured = Map.copyOf(fences);
-        ShardState.Snapshot snapshot = current().snapshot();
-        return output -> {
-            DataOutputStream header = new DataOutputStream(output);
-            header.writeInt(SNAPSHOT_FORMAT);
-            header.writeInt(captured.size());
-            for (Map.Entry<String, Long> fence : captured.entrySet()) {
-                header.writeUTF(fence.getKey());
-                header.writeLong(fence.getValue());
-            }
-            snapshot.writeTo(output);
-        };
+        return new Captured(Map.copyOf(fences), current().snapshot());
     }
 
     @Override
@@ -169,6 +211,7 @@ final class ShardMachine implements StateMachine {
         }
         used = !fences.isEmpty();
         backlog.clear();
+        load = new Load();
         state = CommittedState.restore(snapshot, overflow);
         installs = state.installs();
     }

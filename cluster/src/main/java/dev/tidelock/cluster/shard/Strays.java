@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.engine.StoredPart;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,9 @@ final class Strays {
     }
 
     static List<Order> missedOrders(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+        if (RestoreMark.isUnfinished(catalog)) {
+            return List.of();
+        }
         List<Order> orders = new ArrayList<>();
         for (StoredPart part : holdings.parts()) {
             Deployment deployment = catalog.deployments().get(part.connector());

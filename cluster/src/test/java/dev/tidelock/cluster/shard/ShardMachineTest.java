@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.engine.Caller;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,50 @@ class ShardMachineTest {
 
         assertThat(items).isEqualTo(put);
         assertThat(items.stream().filter(item -> !item.isStowed()).count()).isBetween(7L, 12L);
+    }
+
+    @Test
+    void aBackupReplacesTheStateOnlyOnceItIsWholeWhateverPiecesAreRepeatedOrLate() throws IOException {
+        List<Value> put = put(3);
+        ByteString backup = backup();
+        ShardMachine target = follower.machine;
+        var first = new Load.Piece(8, 1, 0, false, backup.substring(0, 100));
+        var last = new Load.Piece(8, 1, 100, true, backup.substring(100));
+        var emptying = new Load.Piece(7, 0, 0, true, ByteString.EMPTY);
+
+        assertThat(load(target, emptying)).isNull();
+        assertThat(load(target, last)).contains("out of order");
+        assertThat(load(target, first)).isNull();
+        assertThat(load(target, first)).isNull();
+        assertThat(target.holdings().parts()).isEmpty();
+        assertThat(target.canSnapshot()).isFalse();
+        assertThat(load(target, last)).isNull();
+        assertThat(load(target, last)).isNull();
+        assertThat(load(target, emptying)).contains("another restore");
+
+        assertThat(target.canSnapshot()).isTrue();
+        assertThat(follower.itemsAsLeader()).isEqualTo(put);
+    }
+
+    @Test
+    void aBackupThatCannotBeReadChangesNothingAndStopsNoCopy() throws IOException {
+        List<Value> put = put(3);
+        ByteString backup = backup();
+
+        assertThat(load(follower.machine, new Load.Piece(8, 1, 0, true, backup.substring(0, backup.size() - 1))))
+                .contains("cannot be read");
+        assertThat(follower.itemsAsLeader()).isEqualTo(put);
+    }
+
+    private ByteString backup() throws IOException {
+        ByteString.Output bytes = ByteString.newOutput();
+        ((ShardMachine.Captured) leader.machine.snapshot()).state().writeTo(bytes);
+        return bytes.toByteString();
+    }
+
+    private static @Nullable String load(ShardMachine machine, Load.Piece piece) {
+        machine.apply(ByteBuffer.wrap(ShardMachine.loadRecord(piece)));
+        return machine.objectionTo(piece);
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.store.BackupReader;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Spill;
@@ -101,7 +102,23 @@ public final class CommittedState implements ShardState {
     }
 
     @Override
+    public Loader load() {
+        var reader = new BackupReader(store.shard(), spill);
+        return new Loader() {
+            @Override
+            public void add(ByteString piece) throws IOException {
+                reader.add(piece);
+            }
+
+            @Override
+            public ShardState finish(long backupTerm) throws IOException {
+                return new CommittedState(reader.finish(store, backupTerm), spill);
+            }
+        };
+    }
+
+    @Override
     public Engine lead(long term, long nowNanos, Quarters quarters) {
-        return new Leader(store.copy(), term, nowNanos, quarters);
+        return new Leader(store.copy(), store.skippedTerms() + term, nowNanos, quarters);
     }
 }

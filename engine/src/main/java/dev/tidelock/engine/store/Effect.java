@@ -57,6 +57,9 @@ public sealed interface Effect {
     /** Step numbers below {@code limit} may have been given out. */
     record ReserveSteps(long limit) implements Effect {}
 
+    /** An engine's term is its log's plus {@code count}, since a restored state names the terms of another log. */
+    record SkipTerms(long count) implements Effect {}
+
     /** The part has decided so many steps in all, on this shard and those that it has moved from. */
     record Steps(long count) implements Effect {}
 

@@ -54,6 +54,9 @@ public final class Format {
     static final int TIME = 34;
     static final int SAVE_AT = 39;
 
+    // Only in the snapshots of restored shards, from version 5 on.
+    static final int SKIP_TERMS = 40;
+
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;
     static final int NEW_OPAQUE = 2;

@@ -109,6 +109,7 @@ public final class RecordReader {
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
             case Format.RESTART -> new Effect.Restart(end(), number());
             case Format.RESERVE_STEPS -> new Effect.ReserveSteps(number());
+            case Format.SKIP_TERMS -> new Effect.SkipTerms(number());
             case Format.INSTALL -> {
                 ByteString json = in.readBytes();
                 yield new Effect.Install(Json.read(json, Part.class), json);

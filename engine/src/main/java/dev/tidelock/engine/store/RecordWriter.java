@@ -144,6 +144,7 @@ public final class RecordWriter {
             case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
             case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());
             case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());
+            case Effect.SkipTerms skip -> numbers(Format.SKIP_TERMS, skip.count());
             case Effect.Install install -> {
                 numbers(Format.INSTALL);
                 bytes.writeBytes(install.json());

@@ -20,8 +20,6 @@ import java.util.Map;
  * <p>The first layout lacks the leading empty record, and numbers each record's values afresh.
  */
 final class Snapshots {
-    private static final int RECORD_BYTES = 1 << 20;
-
     /** In the first layout, equal values are made one again: all from this size on, and so many smaller ones. */
     private static final int WORTH_MERGING_BYTES = 256;
 
@@ -33,18 +31,13 @@ final class Snapshots {
         CodedOutputStream out = CodedOutputStream.newInstance(stream);
         out.writeUInt32NoTag(store.shard());
         out.writeBytesNoTag(ByteString.EMPTY);
-        RecordWriter record = RecordWriter.forSeries();
+        var records = new SnapshotRecords(record -> write(record, out, stream));
         try {
-            store.describe(effect -> {
-                if (record.size() > RECORD_BYTES) {
-                    write(record.finish(), out);
-                }
-                record.write(effect);
-            });
+            store.describe(records::add);
+            records.cut();
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
-        out.writeBytesNoTag(record.finish());
         out.writeBytesNoTag(ByteString.EMPTY);
         out.flush();
     }
@@ -79,9 +72,11 @@ final class Snapshots {
         return value;
     }
 
-    private static void write(ByteString record, CodedOutputStream out) {
+    private static void write(ByteString record, CodedOutputStream out, OutputStream stream) {
         try {
             out.writeBytesNoTag(record);
+            out.flush();
+            stream.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

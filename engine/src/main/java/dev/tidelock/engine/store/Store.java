@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable state of a shard. Leaders, followers and recovery all change it through {@link #apply}. */
 public final class Store {
+    /** How many bits of a step id number the step within its shard. */
+    public static final int STEP_NUMBER_BITS = 46;
+
     private final int shard;
     private final Map<Long, PartStore> parts = new LinkedHashMap<>();
     private @Nullable PartStore selected;
     private long stepLimit;
+    private long skippedTerms;
     private long installs;
 
     public Store(int shard) {
@@ -30,6 +34,11 @@ public final class Store {
 
     public long stepLimit() {
         return stepLimit;
+    }
+
+    /** See {@link Effect.SkipTerms}. */
+    public long skippedTerms() {
+        return skippedTerms;
     }
 
     /** Counts the parts that were installed in this object, and those that have been filled. It is not saved. */
@@ -56,6 +65,7 @@ public final class Store {
                 selected.sharing().interrupt();
             }
             case Effect.ReserveSteps reserve -> stepLimit = reserve.limit();
+            case Effect.SkipTerms skip -> skippedTerms = skip.count();
             case Effect.Install install -> {
                 installs++;
                 selected = new PartStore(install);
@@ -97,6 +107,9 @@ public final class Store {
 
     void describe(Consumer<Effect> out) {
         out.accept(new Effect.ReserveSteps(stepLimit));
+        if (skippedTerms > 0) {
+            out.accept(new Effect.SkipTerms(skippedTerms));
+        }
         parts().forEach(part -> part.describe(out));
     }
 }

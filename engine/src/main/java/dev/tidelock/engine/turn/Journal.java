@@ -16,7 +16,6 @@ public final class Journal {
     /** A turn stops firing here, so that one record stays small and new requests are heard. */
     private static final int RECORD_BYTES = 4 << 20;
 
-    private static final int STEP_NUMBER_BITS = 46;
     private static final long STEPS_RESERVED_AT_ONCE = 1 << 20;
 
     private final Store store;
@@ -39,7 +38,7 @@ public final class Journal {
         if (++nextStep >= store.stepLimit()) {
             write(new Effect.ReserveSteps(nextStep + STEPS_RESERVED_AT_ONCE));
         }
-        return ((((long) store.shard() << STEP_NUMBER_BITS) | nextStep) << 1) | (negotiated ? 1 : 0);
+        return ((((long) store.shard() << Store.STEP_NUMBER_BITS) | nextStep) << 1) | (negotiated ? 1 : 0);
     }
 
     public PartStore install(Part part) {

@@ -66,7 +66,8 @@ final class Samples {
                 new Effect.Time(9_000_000_000L),
                 new Effect.SaveAt(List.of("in", "out")),
                 new Effect.Enter(Stage.STOCKED),
-                new Effect.Enter(Stage.PAUSED));
+                new Effect.Enter(Stage.PAUSED),
+                new Effect.SkipTerms(32_000_000));
     }
 
     private static List<Effect> generationEffects() {

@@ -12,6 +12,15 @@ import java.util.concurrent.CompletableFuture;
  */
 record CommitHold(Run run, Leader leader, long number) implements Group.Hold {
     @Override
+    public void cancel() {
+        run.post(() -> {
+            if (leader.isHolding(number)) {
+                leader.releaseCommits();
+            }
+        });
+    }
+
+    @Override
     public CompletableFuture<StateMachine.Snapshot> release() {
         var captured = new CompletableFuture<StateMachine.Snapshot>();
         var confirmed = new CompletableFuture<Boolean>();

@@ -59,6 +59,10 @@ final class Snapshots {
         bytesSinceLast = 0;
         Checkpoint checkpoint = run.raft.checkpointAt(index);
         run.onMachineStrand(() -> {
+            if (!run.setting.machine.canSnapshot()) {
+                run.post(() -> taking = false);
+                return;
+            }
             StateMachine.Snapshot state = run.setting.machine.snapshot();
             run.offLoop(writer, () -> save(checkpoint, state));
         });

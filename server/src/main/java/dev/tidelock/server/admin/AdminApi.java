@@ -2,15 +2,18 @@ package dev.tidelock.server.admin;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
+import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.Workroom;
+import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -38,7 +41,7 @@ public final class AdminApi implements AutoCloseable {
     /** The largest request, which is a deploy. */
     public static final int REQUEST_BYTES = 64 << 20;
 
-    /** The largest request of any other method. */
+    /** The largest request of most methods. */
     public static final int SMALL_REQUEST_BYTES = 64 << 10;
 
     private static final int CALLS_AT_ONCE = 512;
@@ -84,8 +87,23 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("drain", onCluster(Membership.Drain.class, ClusterAdmin::drain)),
                 Map.entry("remove", onCluster(Membership.Remove.class, ClusterAdmin::remove)),
                 Map.entry("recover", onCluster(Membership.Recover.class, ClusterAdmin::recover)),
+                Map.entry("backup", onBackups(Backup.class, BackupAdmin::capture)),
+                Map.entry("backup-read", onBackups(Backup.Read.class, BackupAdmin::read)),
+                Map.entry("restore-begin", onBackups(Restore.class, BackupAdmin::begin)),
+                Map.entry("restore-load", onBackups(Restore.Piece.class, AdminApi::load)),
+                Map.entry("restore-finish", onBackups(Restore.class, BackupAdmin::finish)),
+                Map.entry("restore-abandon", onBackups(Restore.Abandon.class, BackupAdmin::abandon)),
                 Map.entry("top", new Method<>(Top.class, this::top)),
                 Map.entry("balancer", onCluster(Balance.class, ClusterAdmin::balance)));
+    }
+
+    /** The largest request of that method. */
+    public static int requestBytes(String method) {
+        return switch (method) {
+            case "deploy" -> REQUEST_BYTES;
+            case "restore-load" -> SMALL_REQUEST_BYTES + Restore.PIECE_BYTES / 3 * 4;
+            default -> SMALL_REQUEST_BYTES;
+        };
     }
 
     public Set<String> methods() {
@@ -111,8 +129,8 @@ public final class AdminApi implements AutoCloseable {
                     return Commons.OF_PROCESS.keepRequest(bytes, work);
                 });
             }
-            if (json.size() > SMALL_REQUEST_BYTES) {
-                throw Failure.TOO_LARGE.because("this request may have at most " + SMALL_REQUEST_BYTES + " bytes");
+            if (json.size() > requestBytes(name)) {
+                throw Failure.TOO_LARGE.because("this request may have at most " + requestBytes(name) + " bytes");
             }
             return work.get();
         });
@@ -199,10 +217,20 @@ public final class AdminApi implements AutoCloseable {
     private static <T extends Record> Method<T> onCluster(Class<T> type, BiFunction<ClusterAdmin, T, Object> body) {
         return new Method<>(type, (request, grants, admin) -> {
             if (!grants.administersCluster()) {
-                throw Failure.FORBIDDEN.because("only a token with the admin right '*' may change the servers");
+                throw Failure.FORBIDDEN.because(
+                        "only a token with the admin right '*' may change the servers, back up or restore");
             }
             return body.apply(admin, request);
         });
+    }
+
+    private static <T extends Record> Method<T> onBackups(Class<T> type, BiFunction<BackupAdmin, T, Object> body) {
+        return onCluster(type, (admin, request) -> body.apply(admin.backups(), request));
+    }
+
+    private static Object load(BackupAdmin admin, Restore.Piece piece) {
+        admin.load(piece);
+        return Map.of();
     }
 
     private static void requireAnyAdmin(Grants grants) {

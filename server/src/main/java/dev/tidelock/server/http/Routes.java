@@ -82,7 +82,7 @@ public final class Routes {
                     "/v1/" + name,
                     methods,
                     pass -> new Endpoint(
-                            name.equals("deploy") ? AdminApi.REQUEST_BYTES : AdminApi.SMALL_REQUEST_BYTES,
+                            AdminApi.requestBytes(name),
                             (body, _) -> admin.call(name, body, pass, new AdminCall("", ""))
                                     .thenApply(json -> Reply.json(200, json))));
         }

@@ -54,6 +54,11 @@ final class Auditor {
         return stores.computeIfAbsent(shard, Store::new);
     }
 
+    /** What the shard's earlier log had settled and decided still binds it. */
+    void replace(Store restored) {
+        stores.put(restored.shard(), restored);
+    }
+
     Optional<PartStore> saved(int shard, long wanted) {
         return saved(shard).parts().stream()
                 .filter(part -> part.part().deployment() == wanted)

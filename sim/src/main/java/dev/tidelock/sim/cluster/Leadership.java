@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One term of a shard: the real engine, hosted over a model of the log. */
 final class Leadership {
@@ -38,6 +39,7 @@ final class Leadership {
     private long fellNanos = Long.MAX_VALUE;
     private long wakeNanos = Long.MAX_VALUE;
     private long pausedUntilNanos;
+    private @Nullable List<Runnable> heldCommits;
     private boolean deposed;
     private boolean ended;
 
@@ -113,6 +115,21 @@ final class Leadership {
         commits.stall(durationNanos);
     }
 
+    /** Nothing commits until the result is run. */
+    Runnable holdCommits() {
+        List<Runnable> held = new ArrayList<>();
+        heldCommits = held;
+        return () -> {
+            heldCommits = null;
+            held.forEach(Runnable::run);
+        };
+    }
+
+    /** Ends the term with its whole cluster, so that no record in flight survives. */
+    void vanish(long gapNanos) {
+        fall(0, gapNanos, 0);
+    }
+
     /** Ends the term. The leader runs on for {@code lingerNanos}, and the next starts after {@code gapNanos}. */
     void fall(long lingerNanos, long gapNanos) {
         fall(lingerNanos, gapNanos, random.nextInt(uncommitted.size() + 1));
@@ -154,6 +171,16 @@ final class Leadership {
                     .ifPresent(
                             lingerNanos -> fall(lingerNanos, random.nextLong(30 * Clock.MILLISECOND), surviving.get()));
         }
+    }
+
+    private void whenReplicated(Runnable commit) {
+        commits.send(() -> {
+            if (heldCommits == null) {
+                commit.run();
+            } else {
+                heldCommits.add(commit);
+            }
+        });
     }
 
     private void commitNext(List<Runnable> then) {
@@ -205,7 +232,7 @@ final class Leadership {
             uncommitted.add(turn);
             List<Runnable> then = awaitingRecord;
             awaitingRecord = new ArrayList<>();
-            commits.send(() -> commitNext(then));
+            whenReplicated(() -> commitNext(then));
             pass(() -> Moments.ofRecord(record, Moments.Fate.LOST), () -> random.nextInt(uncommitted.size()));
             pass(() -> Moments.ofRecord(record, Moments.Fate.SAVED_UNHEARD), uncommitted::size);
             if (random.nextInt(TURNS_BETWEEN_COMPARISONS) == 0) {
@@ -224,7 +251,7 @@ final class Leadership {
 
     private void compareWithFollower(PartReport part) {
         Comparison comparison = new Comparison(engine.admin(), part, world);
-        commits.send(() -> {
+        whenReplicated(() -> {
             if (!deposed) {
                 comparison.readFollower(world.auditor.saved(shard.id));
             }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.engine.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Shard {
     private final SplittableRandom random;
     private final List<Leadership> terms = new ArrayList<>();
     private ShardState committed;
+    private long termsOfEarlierLogs;
     private @Nullable Leadership current;
 
     Shard(int id, World world, SplittableRandom random) {
@@ -68,6 +70,29 @@ final class Shard {
         }
     }
 
+    /** The latest in the present log. */
+    long term() {
+        return terms.size() - termsOfEarlierLogs;
+    }
+
+    ByteString snapshot() {
+        try {
+            ByteString.Output snapshot = ByteString.newOutput();
+            committed.snapshot().writeTo(snapshot);
+            return snapshot.toByteString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Goes on from that state in a new log, whose terms count from 1. */
+    void restore(ShardState state, long gapNanos) throws IOException {
+        leader().orElseThrow().vanish(gapNanos);
+        committed = state;
+        termsOfEarlierLogs = terms.size();
+        world.auditor.replace(Store.readFrom(snapshot().newInput()));
+    }
+
     void electAfter(long gapNanos) {
         current = null;
         world.clock.after(gapNanos, this::elect);
@@ -77,14 +102,12 @@ final class Shard {
     private void elect() {
         if (random.nextBoolean()) {
             try {
-                ByteString.Output snapshot = ByteString.newOutput();
-                committed.snapshot().writeTo(snapshot);
-                committed = CommittedState.restore(snapshot.toByteString().newInput());
+                committed = CommittedState.restore(snapshot().newInput());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
-        current = new Leadership(this, world, random.split(), committed.lead(terms.size() + 1L, world.clock.nanos()));
+        current = new Leadership(this, world, random.split(), committed.lead(term() + 1, world.clock.nanos()));
         terms.add(current);
     }
 }

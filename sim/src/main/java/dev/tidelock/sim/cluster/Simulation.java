@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 
 /**
  * One seeded run of the real engine on a random connector and placement: faults under load, then a lasting partition,
@@ -51,10 +52,22 @@ public final class Simulation {
 
     /** Throws, naming the seed, if a promise or an invariant is broken. */
     public static Summary run(long seed) {
+        return run(seed, simulation -> simulation.runWithFaults(() -> {}));
+    }
+
+    /** As {@link #run}, with a {@link Restorer} among the faults. */
+    static Summary runWithRestores(long seed, boolean holds) {
+        return run(
+                seed,
+                simulation -> simulation.runWithFaults(
+                        new Restorer(simulation.world, simulation.random.split(), holds)::stop));
+    }
+
+    private static Summary run(long seed, Function<Simulation, Summary> course) {
         SplittableRandom random = new SplittableRandom(seed);
         Scenario scenario = Scenario.draw(random.split());
         try {
-            return new Simulation(scenario, random).runWithFaults();
+            return course.apply(new Simulation(scenario, random));
         } catch (RuntimeException e) {
             throw new AssertionError("seed " + seed + " fails: " + scenario, e);
         }
@@ -89,7 +102,7 @@ public final class Simulation {
         return fell ? Optional.of(summary) : Optional.empty();
     }
 
-    private Summary runWithFaults() {
+    private Summary runWithFaults(Runnable whenFaultsEnd) {
         Nemesis nemesis = new Nemesis(world, random.split(), scenario);
         // Load comes in waves, or most faults would strike a cluster that has nothing left to do.
         for (int waves = 2 + random.nextInt(3); waves > 0; waves--) {
@@ -97,6 +110,7 @@ public final class Simulation {
             world.clock.runFor(random.nextLong(SECOND));
         }
         nemesis.stop();
+        whenFaultsEnd.run();
         awaitOperator();
         world.timeoutsAllowed = false;
         issueOperations(8);

@@ -109,6 +109,11 @@ final class Vigil {
         open.forEach((key, watch) -> giveUp(watch, _ -> key.client.equals(client)));
     }
 
+    /** A restore withdraws every saved request. */
+    void allGivenUp() {
+        open.values().forEach(watch -> giveUp(watch, _ -> true));
+    }
+
     /** To be called after each commit. */
     void review() {
         open.entrySet().removeIf(entry -> isOver(entry.getKey(), entry.getValue()));

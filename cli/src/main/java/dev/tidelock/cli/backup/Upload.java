@@ -1,0 +1,99 @@
+package dev.tidelock.cli.backup;
+
+import dev.tidelock.cli.Failure;
+import dev.tidelock.client.TidelockException;
+import dev.tidelock.cluster.api.Backup;
+import dev.tidelock.cluster.api.Restore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+
+/** Restores one backup, which has been verified, by the calls that {@link Restore} describes. */
+public final class Upload {
+    private static final int CATALOG_TRIES = 5;
+
+    private final Transfers.Admin admin;
+    private final BackupFolder folder;
+    private final Progress progress;
+    private final Transfers transfers = new Transfers();
+    private final String id = UUID.randomUUID().toString();
+
+    public Upload(Transfers.Admin admin, BackupFolder folder, Progress progress) {
+        this.admin = admin;
+        this.folder = folder;
+        this.progress = progress;
+    }
+
+    public Restore.Reply run(Manifest manifest, Map<String, String> sites) throws IOException, InterruptedException {
+        Manifest.State catalog = manifest.shards().getFirst();
+        List<Manifest.State> shards =
+                manifest.shards().subList(1, manifest.shards().size());
+        var request = new Restore(
+                id,
+                manifest.formats(),
+                sites,
+                shards.stream()
+                        .map(state -> new Restore.Source(state.capture(), state.bytes()))
+                        .toList());
+
+        progress.begin("Preparing the shards", 0);
+        Restore.Begun begun = callWith(catalog, "restore-begin", request, Restore.Begun.class);
+
+        List<Manifest.State> wanted = shards.stream()
+                .filter(state -> begun.shards().contains(state.capture().shard()))
+                .toList();
+        progress.begin(
+                "Restoring", wanted.stream().mapToLong(Manifest.State::bytes).sum());
+        var _ = transfers.forEach(wanted, state -> {
+            load(state, begun.stamp(), progress::add);
+            return true;
+        });
+
+        progress.begin("Starting the connectors", 0);
+        return callWith(catalog, "restore-finish", request, Restore.Reply.class);
+    }
+
+    /** A new leader of the cluster's catalog does not have the backup's. */
+    private <T> T callWith(Manifest.State catalog, String method, Restore request, Class<T> reply)
+            throws IOException, InterruptedException {
+        for (int tries = 1; ; tries++) {
+            try {
+                load(catalog, 0, _ -> {});
+                return admin.call(method, request, reply);
+            } catch (TidelockException e) {
+                if (e.code() != TidelockException.Code.NOT_FOUND) {
+                    throw e;
+                }
+                if (tries == CATALOG_TRIES) {
+                    throw Failure.unknown(e.getMessage() + "; unless another restore is running, run this one again");
+                }
+            }
+        }
+    }
+
+    private void load(Manifest.State state, long stamp, LongConsumer sent) throws IOException, InterruptedException {
+        Iterator<String> chunks = state.chunks().iterator();
+        for (long next = 0; chunks.hasNext(); ) {
+            long offset = next;
+            int bytes = transfers.inTurn(() -> loadPiece(state.capture(), stamp, offset, chunks));
+            next += bytes;
+            sent.accept(bytes);
+        }
+    }
+
+    private int loadPiece(Backup.Capture capture, long stamp, long offset, Iterator<String> chunks) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        while (chunks.hasNext() && bytes.size() + Backup.CHUNK_BYTES <= Restore.PIECE_BYTES) {
+            bytes.write(folder.chunk(chunks.next()));
+        }
+        String content = Base64.getEncoder().encodeToString(bytes.toByteArray());
+        var piece = new Restore.Piece(id, stamp, capture.shard(), capture.term(), offset, content, !chunks.hasNext());
+        var _ = admin.call("restore-load", piece, Object.class);
+        return bytes.size();
+    }
+}

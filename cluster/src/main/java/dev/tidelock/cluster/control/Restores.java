@@ -1,0 +1,231 @@
+package dev.tidelock.cluster.control;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Backup;
+import dev.tidelock.cluster.api.Restore;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.RestoreMark;
+import dev.tidelock.cluster.catalog.RestoreMark.Stage;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Loads;
+import dev.tidelock.engine.store.Format;
+import dev.tidelock.model.Release;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers a restore's calls at the catalog's leader. Its progress is the catalog's {@link RestoreMark}, so any leader can go on.
+ * The connectors' rows are written last, in one record, after every shard has its state. Until then no client reaches any.
+ */
+public final class Restores {
+    private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
+    private static final Duration SHARD_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+
+    /** What this release writes, and the latest that it reads. */
+    public static final Backup.Formats FORMATS = new Backup.Formats(Release.VERSION, Catalog.FORMAT, Format.VERSION);
+
+    public static final Method<Restore.Piece, Boolean> LOAD =
+            new Method<>("restore-catalog", Restore.Piece.class, Boolean.class);
+    public static final Method<Restore, Restore.Begun> BEGIN =
+            new Method<>("restore-begin", Restore.class, Restore.Begun.class);
+    public static final Method<Restore, Restore.Reply> FINISH =
+            new Method<>("restore-finish", Restore.class, Restore.Reply.class);
+    public static final Method<Restore.Abandon, Restore.Abandoned> ABANDON =
+            new Method<>("restore-abandon", Restore.Abandon.class, Restore.Abandoned.class);
+
+    private final CatalogWriter writer;
+    private final Attendance attendance;
+    private final Deployer deployer;
+    private final Calls calls;
+    private final LeaderCalls leaders;
+
+    // The latest backup's catalog, as far as it has come. Guarded by this.
+    private String loadedId = "";
+    private ByteString loaded = ByteString.EMPTY;
+    private boolean loadedWhole;
+
+    Restores(CatalogWriter writer, Attendance attendance, Deployer deployer, Calls calls, LeaderCalls leaders) {
+        this.writer = writer;
+        this.attendance = attendance;
+        this.deployer = deployer;
+        this.calls = calls;
+        this.leaders = leaders;
+    }
+
+    synchronized boolean load(Restore.Piece piece) {
+        if (piece.offset() == 0) {
+            loadedId = piece.id();
+        } else if (!piece.id().equals(loadedId) || piece.offset() < 0 || piece.offset() > loaded.size()) {
+            throw notLoaded();
+        }
+        ByteString next = loaded.substring(0, (int) piece.offset()).concat(Loads.contentOf(piece));
+        Footprint.requireRoom(
+                "the backup's catalog would take",
+                next.size(),
+                Runtime.getRuntime().maxMemory());
+        loaded = next;
+        loadedWhole = piece.last();
+        return true;
+    }
+
+    synchronized Restore.Begun begin(Restore request) {
+        requireReadable(request.formats());
+        writer.confirm();
+        BackupCatalog backup = backup(request);
+        var plan = new RestorePlan(request, backup, writer.committed(), attendance);
+        if (!isAt(request, Stage.LOADING)) {
+            writer.update(edit -> {
+                // A version names a deployment, so none of the backup's may be given out again.
+                edit.markBeyond(backup.catalog().version());
+                prepare(edit, request, plan);
+            });
+            LOG.info(
+                    "Restoring {} connectors into shards {}",
+                    backup.catalog().connectors().size(),
+                    plan.shards());
+            emptyShards(request.id(), Stage.LOADING);
+        }
+        return new Restore.Begun(RestoreMark.stampIn(writer.committed()), plan.shards());
+    }
+
+    synchronized Restore.Reply finish(Restore request) {
+        writer.confirm();
+        BackupCatalog backup = backup(request);
+        var plan = new RestorePlan(request, backup, writer.committed(), attendance);
+        if (!isAt(request, Stage.OVER)) {
+            if (!isAt(request, Stage.LOADING)) {
+                throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.REPLACED);
+            }
+            requireLoaded(plan.shards());
+            saveDefinitions(backup);
+            List<Deployment> rows = backup.deployments();
+            writer.update(edit -> {
+                rows.forEach(edit::replace);
+                edit.put(new RestoreMark(request.id(), Stage.OVER));
+            });
+            LOG.info("The restore has finished");
+        }
+        List<String> connectors = backup.catalog().connectors();
+        // A move or change that the backup caught goes on by itself, however long it takes.
+        var _ = calls.answers(connectors, name -> deployer.whenSettled(name, () -> true));
+        loaded = ByteString.EMPTY;
+        loadedWhole = false;
+        return new Restore.Reply(connectors, plan.notes());
+    }
+
+    synchronized Restore.Abandoned abandon() {
+        writer.confirm();
+        boolean unfinished = RestoreMark.isUnfinished(writer.committed());
+        if (unfinished) {
+            String id = UUID.randomUUID().toString();
+            writer.update(edit -> edit.put(new RestoreMark(id, Stage.EMPTYING)));
+            emptyShards(id, Stage.OVER);
+        }
+        return new Restore.Abandoned(unfinished);
+    }
+
+    private static void prepare(Edit edit, Restore request, RestorePlan plan) {
+        Catalog target = edit.base();
+        List<String> running = target.connectors();
+        if (!running.isEmpty()) {
+            throw RestorePlan.refuse("a restore needs a cluster without connectors, and this one has "
+                    + running.getFirst() + (running.size() > 1 ? " and " + (running.size() - 1) + " more" : ""));
+        }
+        if (RestoreMark.in(target).equals(new RestoreMark(request.id(), Stage.OVER))) {
+            throw RestorePlan.refuse("each restore needs an id of its own");
+        }
+        if (target.dataShards().isEmpty()) {
+            throw Waiting.unavailable("the cluster is still waiting for its servers to join");
+        }
+        plan.place(edit, Runtime.getRuntime().maxMemory());
+        target.deployments().stream().forEach(stopped -> edit.replace(stopped.withLayouts(Layout::erased)));
+        edit.put(new RestoreMark(request.id(), Stage.EMPTYING));
+    }
+
+    private void emptyShards(String id, Stage next) {
+        Catalog catalog = writer.committed();
+        long stamp = RestoreMark.stampIn(catalog);
+        calls.all(catalog.dataShards(), shard -> empty(new Restore.Piece(id, stamp, shard.id(), 0, 0, "", true)));
+        writer.update(edit -> edit.put(new RestoreMark(id, next)));
+    }
+
+    /** A shard that was only just made may take longer to form than a call waits for a leader. */
+    private boolean empty(Restore.Piece nothing) {
+        Deadline deadline = Deadline.after(SHARD_PATIENCE);
+        while (true) {
+            try {
+                return leaders.call(nothing.shard(), Loads.LOAD, nothing, SHARD_PATIENCE);
+            } catch (ClusterException e) {
+                if (e.kind() != ClusterException.Kind.UNAVAILABLE || deadline.passed()) {
+                    throw e;
+                }
+                Waiting.sleep(RETRY_AFTER);
+            }
+        }
+    }
+
+    private void requireLoaded(Set<Integer> shards) {
+        long stamp = RestoreMark.stampIn(writer.committed());
+        if (calls.all(shards, shard -> leaders.call(shard, Loads.CHECK, new Loads.Check(shard, stamp), SHARD_PATIENCE))
+                .contains(false)) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED, "a shard lacks its state, so " + RestoreMark.UNFINISHED);
+        }
+    }
+
+    /** In several records, since together they may be larger than one can be. */
+    private void saveDefinitions(BackupCatalog backup) {
+        Iterator<Long> layouts = backup.definedLayouts().iterator();
+        while (layouts.hasNext()) {
+            Map<Long, ByteString> packed = new HashMap<>();
+            for (long bytes = 0; layouts.hasNext() && bytes < Restore.PIECE_BYTES; ) {
+                long layout = layouts.next();
+                ByteString definition = Codec.pack(backup.definition(layout));
+                packed.put(layout, definition);
+                bytes += definition.size();
+            }
+            writer.update(edit -> packed.forEach(edit::putPacked));
+        }
+    }
+
+    private boolean isAt(Restore request, Stage stage) {
+        return RestoreMark.in(writer.committed()).equals(new RestoreMark(request.id(), stage));
+    }
+
+    private BackupCatalog backup(Restore request) {
+        if (!loadedWhole || !request.id().equals(loadedId)) {
+            throw notLoaded();
+        }
+        return new BackupCatalog(loaded, request.sites());
+    }
+
+    private static void requireReadable(Backup.Formats formats) {
+        if (formats.catalog() > FORMATS.catalog() || formats.records() > FORMATS.records()) {
+            throw RestorePlan.refuse(
+                    "the backup needs release " + formats.release() + ", and the servers run " + FORMATS.release());
+        }
+    }
+
+    private static ClusterException notLoaded() {
+        return new ClusterException(
+                ClusterException.Kind.NOT_FOUND, "the catalog's leader does not have the backup's catalog");
+    }
+}
