@@ -17,3 +17,7 @@ To end it, a take would have to count before it has shown that it was not replac
 **Cost.** While a connector with a `lossy` or a priority is flooded, its neighbours' steps across shards wait, as in 0.2.0. That is a known issue.
 
 **Tests.** `InboxTest.aFrameFollowsTheRequestsWhoseAbsenceItMayAskAbout`. `aFloodAtALossyHoldsBackNoOtherConnectorsFrames` is expected to fail.
+
+**Saved promptly, in 0.4.0.** With generations nothing was lost, but the take still lay behind the flood, unsaved, and was answered after 20.2 s. Now a connector's saving ports have a share of the inbox to themselves,
+and only their requests are followed by frames and by the connector's other requests. The take is answered after 3.7 s, of which the script itself waits 3 s. A share for each client was rejected, since a flood
+from many clients would then crowd out other connectors. So a flood at a saving port still delays the requests behind it there, though no later request or frame passes them.

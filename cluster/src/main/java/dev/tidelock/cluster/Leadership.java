@@ -15,20 +15,20 @@ public interface Leadership {
      */
     boolean submit(int bytes, Consumer<Engine> task);
 
-    /** The same for a client's task, which keeps its order only among those of its connector. */
-    boolean submit(String connector, int bytes, Consumer<Engine> task);
+    /** The same for a client's task, which keeps its order only among those of its port. */
+    boolean submit(PortName port, int bytes, Consumer<Engine> task);
 
     /**
-     * Whether the shard has a turn's worth of tasks waiting, and not only other connectors'. New work that can wait should
+     * Whether the shard has a turn's worth of tasks waiting, and not only ones that this port's would pass. New work that can wait should
      * be left unread.
      */
-    boolean behind(String connector);
+    boolean behind(PortName port);
 
     /** Whether the shard is far {@link #behind}. Tasks are still accepted, but new work should be refused. */
-    boolean full(String connector);
+    boolean full(PortName port);
 
     /** Runs {@code action}, on any thread, as soon as the shard is not {@link #behind} or the term has ended. */
-    void whenRoom(String connector, Runnable action);
+    void whenRoom(PortName port, Runnable action);
 
     /**
      * From the engine's thread only: runs {@code action} once, on that thread, after the present batch of callbacks.

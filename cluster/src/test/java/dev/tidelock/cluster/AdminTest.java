@@ -286,10 +286,10 @@ class AdminTest {
         CompletableFuture<Void> release = new CompletableFuture<>();
         CompletableFuture<Void> room = new CompletableFuture<>();
 
-        term.submit("orders", 32 << 20, _ -> release.join());
-        term.whenRoom("orders", () -> room.complete(null));
+        term.submit(new PortName("orders", "in"), 32 << 20, _ -> release.join());
+        term.whenRoom(new PortName("orders", "in"), () -> room.complete(null));
 
-        assertThat(term.full("orders")).isTrue();
+        assertThat(term.full(new PortName("orders", "in"))).isTrue();
         assertThat(room).isNotDone();
         release.complete(null);
         assertThat(room).succeedsWithin(TestCluster.PATIENCE);

@@ -61,8 +61,8 @@ public interface Engine {
         return 0;
     }
 
-    /** Whether another shard's step may rely on the absence of a request at one of the connector's ports here. */
-    boolean canBeReason(String connector);
+    /** Whether the port is here, and a step may rely on the absence of a request at it. */
+    boolean canBeReason(String connector, String port);
 
     Admin admin();
 }

@@ -2,6 +2,7 @@ package dev.tidelock.server;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.PortName;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Caller;
@@ -92,22 +93,22 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
-    public boolean submit(String connector, int bytes, Consumer<Engine> task) {
+    public boolean submit(PortName port, int bytes, Consumer<Engine> task) {
         return submit(bytes, task);
     }
 
     @Override
-    public boolean behind(String connector) {
-        return full(connector);
+    public boolean behind(PortName port) {
+        return full(port);
     }
 
     @Override
-    public boolean full(String connector) {
+    public boolean full(PortName port) {
         return !room.isDone();
     }
 
     @Override
-    public void whenRoom(String connector, Runnable action) {
+    public void whenRoom(PortName port, Runnable action) {
         var _ = room.thenRun(action);
     }
 
@@ -236,7 +237,7 @@ final class StubShard implements Leadership, Engine {
     public void attach(Host host) {}
 
     @Override
-    public boolean canBeReason(String connector) {
+    public boolean canBeReason(String connector, String port) {
         return false;
     }
 

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.PortName;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Engine;
@@ -132,8 +133,8 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
-    public boolean submit(String connector, int bytes, Consumer<Engine> task) {
-        return accept(() -> inbox.addRequest(connector, bytes, task));
+    public boolean submit(PortName port, int bytes, Consumer<Engine> task) {
+        return accept(() -> inbox.addRequest(port, bytes, task));
     }
 
     private boolean accept(Runnable addToInbox) {
@@ -197,13 +198,13 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
-    public boolean behind(String connector) {
-        return inbox.behind(connector);
+    public boolean behind(PortName port) {
+        return inbox.behind(port);
     }
 
     @Override
-    public boolean full(String connector) {
-        return inbox.full(connector);
+    public boolean full(PortName port) {
+        return inbox.full(port);
     }
 
     boolean full() {
@@ -211,8 +212,8 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
-    public void whenRoom(String connector, Runnable action) {
-        inbox.whenRoom(connector, action);
+    public void whenRoom(PortName port, Runnable action) {
+        inbox.whenRoom(port, action);
     }
 
     @Override

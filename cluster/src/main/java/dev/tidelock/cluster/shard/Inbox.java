@@ -1,7 +1,11 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.cluster.PortName;
 import dev.tidelock.engine.Engine;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -14,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They run in their order while they fit one batch. Past that they form a backlog, in which each connector's requests
  * get an equal share, as do the frames and the results of jobs. Any other task, such as an order to freeze a connector,
- * still follows all that came before it. A frame follows the requests whose absence it may ask about, so while frames wait,
+ * still follows all that came before it. Requests whose absence can be a step's reason have a share of their own, so that no
+ * flood at the connector's other ports keeps them from being saved. Later frames, and that connector's later requests, follow them. So while frames wait,
  * they and those requests may exceed their shares, up to as many bytes in each batch as all others get.
  */
 final class Inbox {
@@ -31,10 +36,13 @@ final class Inbox {
         JOBS
     }
 
-    /** It is {@code queued} if its source had a backlog when it came. */
-    private record Task(long bytes, @Nullable Object source, boolean queued, Consumer<Engine> work) {}
+    /** The source of a connector's requests whose absence can be a reason. That of its others is its name. */
+    private record Reasons(String connector) {}
 
-    private record Waiter(String connector, Runnable action) {}
+    /** It is {@code queued} if its source had a backlog when it came. */
+    private record Task(long bytes, @Nullable Object sender, boolean queued, Consumer<Engine> work) {}
+
+    private record Waiter(PortName port, Runnable action) {}
 
     private final Queue<Task> arrivals = new ConcurrentLinkedQueue<>();
     private final FairQueue<Task> backlog = new FairQueue<>();
@@ -49,14 +57,20 @@ final class Inbox {
     /** Frames follow these requests, since one may ask whether there is none, as for a {@code lossy}. */
     private long reasonsEnd;
 
+    /** The same for each source of this backlog that has had such a request. */
+    private final Map<Object, Long> reasonEnds = new HashMap<>();
+
+    /** Of the ports that have had a task in this backlog. */
+    private final Map<PortName, Object> sources = new ConcurrentHashMap<>();
+
     private volatile boolean closed;
 
     void add(int size, Consumer<Engine> work) {
         add(null, size, work);
     }
 
-    void addRequest(String connector, int size, Consumer<Engine> work) {
-        add(connector, size, work);
+    void addRequest(PortName port, int size, Consumer<Engine> work) {
+        add(port, size, work);
     }
 
     void addFrame(int size, Consumer<Engine> work) {
@@ -68,8 +82,9 @@ final class Inbox {
         add(Source.JOBS, 0, work);
     }
 
-    private void add(@Nullable Object source, int size, Consumer<Engine> work) {
-        Task task = new Task((long) size + TASK_OVERHEAD_BYTES, source, source != null && backlog.has(source), work);
+    private void add(@Nullable Object sender, int size, Consumer<Engine> work) {
+        Task task = new Task(
+                (long) size + TASK_OVERHEAD_BYTES, sender, sender != null && backlog.has(sourceOf(sender)), work);
         if (task.queued()) {
             queuedBytes.addAndGet(task.bytes());
         }
@@ -85,12 +100,12 @@ final class Inbox {
         return bytes.get();
     }
 
-    boolean behind(String connector) {
-        return !closed && bytes.get() >= BEHIND_BYTES && !isSpared(connector);
+    boolean behind(PortName port) {
+        return !closed && bytes.get() >= BEHIND_BYTES && !isSpared(port);
     }
 
-    boolean full(String connector) {
-        return full() && !isSpared(connector);
+    boolean full(PortName port) {
+        return full() && !isSpared(port);
     }
 
     boolean full() {
@@ -102,13 +117,13 @@ final class Inbox {
         return frameBytes.get() >= 4 * FULL_BYTES;
     }
 
-    void whenRoom(String connector, Runnable action) {
-        if (!behind(connector)) {
+    void whenRoom(PortName port, Runnable action) {
+        if (!behind(port)) {
             action.run();
             return;
         }
-        awaitingRoom.add(new Waiter(connector, action));
-        if (!behind(connector)) {
+        awaitingRoom.add(new Waiter(port, action));
+        if (!behind(port)) {
             offerRoom();
         }
     }
@@ -119,10 +134,7 @@ final class Inbox {
         long dueBytes = bytes.get();
         boolean inOrder = backlog.isEmpty() && dueBytes <= BATCH_BYTES;
         for (Task task; !inOrder && backlogBytes.get() < dueBytes && (task = nextArrival()) != null; ) {
-            long end = backlog.add(task.source(), task.bytes(), task, task.source() == Source.FRAMES ? reasonsEnd : 0);
-            if (canBeReason(task.source(), engine)) {
-                reasonsEnd = Math.max(reasonsEnd, end);
-            }
+            addToBacklog(task, engine);
             backlogBytes.addAndGet(task.bytes());
         }
         Supplier<@Nullable Task> tasks = inOrder ? this::nextArrival : backlog::poll;
@@ -131,19 +143,50 @@ final class Inbox {
         for (Task task; batch.taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
             batch.run(task);
             // A later request brings the oldest frame no nearer its turn.
-            boolean helps = task.source() == Source.FRAMES || beforeFrames.getAsBoolean();
-            batch.takenForFrames += !inOrder && helps && batch.isForFrames(task.source()) ? task.bytes() : 0;
+            boolean helps = task.sender() == Source.FRAMES
+                    || (task.sender() instanceof PortName port
+                            && beforeFrames.getAsBoolean()
+                            && isForFrames(sourceOf(port)));
+            batch.takenForFrames += !inOrder && helps ? task.bytes() : 0;
         }
         batch.catchUpWithFrames();
         bytes.addAndGet(-batch.taken);
         backlogBytes.addAndGet(inOrder ? 0 : -batch.taken);
         backlog.finish();
+        if (!inOrder && backlog.isEmpty()) {
+            sources.clear();
+            reasonEnds.clear();
+        }
         offerRoom();
         return batch.notFrames;
     }
 
-    private static boolean canBeReason(@Nullable Object source, Engine engine) {
-        return source instanceof String connector && engine.canBeReason(connector);
+    private void addToBacklog(Task task, Engine engine) {
+        if (!(task.sender() instanceof PortName port)) {
+            backlog.add(task.sender(), task.bytes(), task, task.sender() == Source.FRAMES ? reasonsEnd : 0);
+            return;
+        }
+        boolean isReason = engine.canBeReason(port.connector(), port.port());
+        Reasons reasons = new Reasons(port.connector());
+        Object source = sources.get(port);
+        // A port's tasks keep their order, though a change may have made it a reason.
+        if (source == null || !backlog.has(source)) {
+            source = isReason ? reasons : port.connector();
+            sources.put(port, source);
+        }
+        long end = backlog.add(source, task.bytes(), task, reasonEnds.getOrDefault(reasons, 0L));
+        if (isReason) {
+            reasonEnds.put(source, end);
+            reasonsEnd = Math.max(reasonsEnd, end);
+        }
+    }
+
+    private Object sourceOf(Object sender) {
+        return sender instanceof PortName port ? sources.getOrDefault(port, port.connector()) : sender;
+    }
+
+    private boolean isForFrames(Object source) {
+        return source == Source.FRAMES || reasonEnds.containsKey(source);
     }
 
     private final class Batch {
@@ -157,7 +200,7 @@ final class Inbox {
         }
 
         void run(Task task) {
-            if (task.source() == Source.FRAMES) {
+            if (task.sender() == Source.FRAMES) {
                 frameBytes.addAndGet(-task.bytes());
             } else {
                 notFrames++;
@@ -166,14 +209,10 @@ final class Inbox {
             task.work().accept(engine);
         }
 
-        boolean isForFrames(@Nullable Object source) {
-            return source == Source.FRAMES || canBeReason(source, engine);
-        }
-
         /** A large request's turn comes only when every other source has had as many bytes, and no frame can wait that long. */
         void catchUpWithFrames() {
             if (takenForFrames < BATCH_BYTES) {
-                Supplier<@Nullable Task> tasks = backlog.outOfTurn(Source.FRAMES, this::isForFrames);
+                Supplier<@Nullable Task> tasks = backlog.outOfTurn(Source.FRAMES, Inbox.this::isForFrames);
                 for (Task task; takenForFrames < BATCH_BYTES && (task = tasks.get()) != null; ) {
                     run(task);
                     takenForFrames += task.bytes();
@@ -198,13 +237,15 @@ final class Inbox {
     }
 
     /** Others' backlog does not hold a connector back, as long as those without one send no more than a batch takes away. */
-    private boolean isSpared(String connector) {
-        return bytes.get() - backlogBytes.get() - queuedBytes.get() < BATCH_BYTES && !backlog.has(connector);
+    private boolean isSpared(PortName port) {
+        return bytes.get() - backlogBytes.get() - queuedBytes.get() < BATCH_BYTES
+                && !backlog.has(sourceOf(port))
+                && !backlog.has(new Reasons(port.connector()));
     }
 
     private void offerRoom() {
         awaitingRoom.forEach(waiter -> {
-            if (!behind(waiter.connector()) && awaitingRoom.remove(waiter)) {
+            if (!behind(waiter.port()) && awaitingRoom.remove(waiter)) {
                 waiter.action().run();
             }
         });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.PortName;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.engine.Caller;
@@ -67,7 +68,7 @@ class EngineHostTest {
         host.receive(FRAME_OF_A_STRANGER, 0);
         assertThat(log.poll(1, TimeUnit.SECONDS)).isNull();
         assertThat(host.inboxBytes()).isGreaterThan(waitingBytes);
-        assertThat(host.behind("queue")).isTrue();
+        assertThat(host.behind(new PortName("queue", "in"))).isTrue();
         assertThat(unanswered.getCount()).isEqualTo(PUTS);
 
         while (!unanswered.await(10, TimeUnit.MILLISECONDS)) {
@@ -76,7 +77,7 @@ class EngineHostTest {
                 next.completion().completed(true);
             }
         }
-        assertThat(host.behind("queue")).isFalse();
+        assertThat(host.behind(new PortName("queue", "in"))).isFalse();
         assertThat(host.ended()).isFalse();
     }
 
@@ -108,7 +109,7 @@ class EngineHostTest {
             return null;
         });
         host.submit(
-                "queue",
+                new PortName("queue", "in"),
                 value.size(),
                 engine ->
                         engine.open("queue", "in", "w" + writer, false, caller).put(1, value, Session.NO_TIMEOUT));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.reflect.Reflection;
+import dev.tidelock.cluster.PortName;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.shard.CommittedState;
 import java.util.ArrayList;
@@ -11,27 +12,28 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InboxTest {
     private final Engine engine = CommittedState.empty(1).lead(1, 0);
-    private final Engine withLossy =
-            Reflection.newProxy(Engine.class, (_, _, arguments) -> arguments[0].equals("lossy"));
+    private final Engine withLossy = Reflection.newProxy(
+            Engine.class, (_, _, arguments) -> arguments[0].equals("lossy") && arguments[1].equals("out"));
     private final Inbox inbox = new Inbox();
     private final List<String> ran = new ArrayList<>();
 
     @Test
     void streamsAreHeldBackLongBeforeRequestsAreRefusedAndUntilTheShardHasCaughtUp() {
         for (int task = 0; task < 5; task++) {
-            inbox.addRequest("busy", 1 << 20, _ -> {});
+            inbox.addRequest(port("busy"), 1 << 20, _ -> {});
         }
-        assertThat(inbox.behind("busy")).isTrue();
-        assertThat(inbox.full("busy")).isFalse();
+        assertThat(inbox.behind(port("busy"))).isTrue();
+        assertThat(inbox.full(port("busy"))).isFalse();
 
         AtomicBoolean readAgain = new AtomicBoolean();
-        inbox.whenRoom("busy", () -> readAgain.set(true));
+        inbox.whenRoom(port("busy"), () -> readAgain.set(true));
         assertThat(inbox.runBatch(engine)).isEqualTo(2);
         assertThat(readAgain).isFalse();
         assertThat(inbox.runBatch(engine)).isEqualTo(2);
@@ -41,13 +43,13 @@ class InboxTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 80})
     void aFloodHoldsBackNeitherOtherConnectorsNorFramesNorJobs(int connectors) {
-        IntStream.range(0, 80).forEach(task -> inbox.addRequest("busy" + task % connectors, 4 << 20, _ -> {}));
+        IntStream.range(0, 80).forEach(task -> inbox.addRequest(port("busy" + task % connectors), 4 << 20, _ -> {}));
         inbox.runBatch(engine);
         for (int batch = 0; batch < 70; batch++) {
-            assertThat(inbox.full("busy" + 79 % connectors)).isTrue();
-            assertThat(inbox.behind("quiet") || inbox.full("quiet") || inbox.overflowing())
+            assertThat(inbox.full(port("busy" + 79 % connectors))).isTrue();
+            assertThat(inbox.behind(port("quiet")) || inbox.full(port("quiet")) || inbox.overflowing())
                     .isFalse();
-            inbox.addRequest("quiet", 100, note("request"));
+            inbox.addRequest(port("quiet"), 100, note("request"));
             inbox.addFrame(100, note("frame"));
             inbox.addResult(note("result"));
             inbox.runBatch(engine);
@@ -58,23 +60,23 @@ class InboxTest {
 
     @Test
     void aFloodThatIsStillArrivingHoldsBackNoOtherConnector() {
-        IntStream.range(0, 8).forEach(_ -> inbox.addRequest("busy", 4 << 20, _ -> {}));
+        IntStream.range(0, 8).forEach(_ -> inbox.addRequest(port("busy"), 4 << 20, _ -> {}));
         inbox.runBatch(engine);
-        inbox.addRequest("busy", 4 << 20, _ -> {});
-        assertThat(inbox.full("busy")).isTrue();
-        assertThat(inbox.behind("quiet") || inbox.full("quiet")).isFalse();
+        inbox.addRequest(port("busy"), 4 << 20, _ -> {});
+        assertThat(inbox.full(port("busy"))).isTrue();
+        assertThat(inbox.behind(port("quiet")) || inbox.full(port("quiet"))).isFalse();
 
-        inbox.addRequest("another", 4 << 20, _ -> {});
-        assertThat(inbox.full("another")).isTrue();
+        inbox.addRequest(port("another"), 4 << 20, _ -> {});
+        assertThat(inbox.full(port("another"))).isTrue();
     }
 
     @Test
     void aFrameFollowsTheRequestsWhoseAbsenceItMayAskAbout() {
-        inbox.addRequest("lossy", 4 << 20, note("flood"));
-        inbox.addRequest("lossy", 0, note("take"));
-        inbox.addRequest("plain", 8 << 20, note("other flood"));
+        inbox.addRequest(port("lossy"), 4 << 20, note("flood"));
+        inbox.addRequest(port("lossy"), 0, note("take"));
+        inbox.addRequest(port("plain"), 8 << 20, note("other flood"));
         inbox.addFrame(100, note("frame"));
-        inbox.addRequest("quiet", 0, note("neighbour"));
+        inbox.addRequest(port("quiet"), 0, note("neighbour"));
         while (!inbox.isEmpty()) {
             inbox.runBatch(withLossy);
         }
@@ -84,11 +86,11 @@ class InboxTest {
 
     @Test
     void aFrameDoesNotWaitForTheTurnOfALargeRequestThatItFollows() {
-        IntStream.range(0, 1000).forEach(task -> inbox.addRequest("busy" + task % 100, 100_000, _ -> {}));
-        inbox.addRequest("lossy", 1 << 20, note("large put"));
-        inbox.addRequest("lossy", 0, note("take"));
+        IntStream.range(0, 1000).forEach(task -> inbox.addRequest(port("busy" + task % 100), 100_000, _ -> {}));
+        inbox.addRequest(port("lossy"), 1 << 20, note("large put"));
+        inbox.addRequest(port("lossy"), 0, note("take"));
         inbox.addFrame(100, note("frame"));
-        inbox.addRequest("lossy", 0, note("later"));
+        inbox.addRequest(port("lossy"), 0, note("later"));
 
         inbox.runBatch(withLossy);
         assertThat(ran).containsExactly("large put", "take", "frame");
@@ -102,9 +104,9 @@ class InboxTest {
 
     @Test
     void norIfAllTheBusyConnectorsHaveALossy() {
-        inbox.addRequest("large", 1 << 20, note("large put"));
+        inbox.addRequest(port("large"), 1 << 20, note("large put"));
         inbox.addFrame(100, note("frame"));
-        IntStream.range(0, 1000).forEach(task -> inbox.addRequest("busy" + task % 100, 100_000, _ -> {}));
+        IntStream.range(0, 1000).forEach(task -> inbox.addRequest(port("busy" + task % 100), 100_000, _ -> {}));
 
         inbox.runBatch(Reflection.newProxy(Engine.class, (_, _, _) -> true));
 
@@ -113,9 +115,9 @@ class InboxTest {
 
     @Test
     void aFloodThatFramesFollowLeavesOtherConnectorsTheirTurns() {
-        IntStream.range(0, 80).forEach(_ -> inbox.addRequest("lossy", 4 << 20, note("flood")));
+        IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("lossy"), 4 << 20, note("flood")));
         inbox.addFrame(100, _ -> {});
-        inbox.addRequest("quiet", 0, note("neighbour"));
+        inbox.addRequest(port("quiet"), 0, note("neighbour"));
 
         inbox.runBatch(withLossy);
 
@@ -125,7 +127,7 @@ class InboxTest {
     /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void aFloodAtALossyHoldsBackNoOtherConnectorsFrames() {
-        IntStream.range(0, 80).forEach(_ -> inbox.addRequest("lossy", 4 << 20, _ -> {}));
+        IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("lossy"), 4 << 20, _ -> {}));
         inbox.addFrame(100, note("a neighbour's frame"));
 
         inbox.runBatch(withLossy);
@@ -135,11 +137,11 @@ class InboxTest {
 
     @Test
     void aBacklogKeepsEachConnectorsOrderAndAnOrderFollowsAllBeforeIt() {
-        inbox.addRequest("busy", 4 << 20, note("first"));
-        inbox.addRequest("busy", 4 << 20, note("second"));
-        inbox.addRequest("busy", 0, note("close"));
+        inbox.addRequest(port("busy"), 4 << 20, note("first"));
+        inbox.addRequest(port("busy"), 4 << 20, note("second"));
+        inbox.addRequest(port("busy"), 0, note("close"));
         inbox.add(0, note("freeze"));
-        inbox.addRequest("quiet", 0, note("neighbour"));
+        inbox.addRequest(port("quiet"), 0, note("neighbour"));
         inbox.runBatch(engine);
         inbox.add(0, note("thaw"));
         while (!inbox.isEmpty()) {
@@ -152,11 +154,55 @@ class InboxTest {
 
     @Test
     void aConnectorIsBehindWhileItsLargeRequestRuns() {
-        inbox.addRequest("busy", 32 << 20, _ -> ran.add(inbox.full("busy") + " " + inbox.full("quiet")));
+        inbox.addRequest(
+                port("busy"), 32 << 20, _ -> ran.add(inbox.full(port("busy")) + " " + inbox.full(port("quiet"))));
         inbox.runBatch(engine);
 
         assertThat(ran).containsExactly("true false");
-        assertThat(inbox.behind("busy")).isFalse();
+        assertThat(inbox.behind(port("busy"))).isFalse();
+    }
+
+    @Test
+    void aReasonPassesAFloodAtAnotherPortAndNoLaterRequestPassesIt() {
+        PortName plain = new PortName("lossy", "in");
+        inbox.addRequest(plain, 4 << 20, note("flood"));
+        inbox.addRequest(port("lossy"), 0, note("take"));
+        inbox.addFrame(100, note("frame"));
+        inbox.addRequest(port("lossy"), 8 << 20, note("many takes"));
+        inbox.addRequest(plain, 0, note("put"));
+        while (!inbox.isEmpty()) {
+            inbox.runBatch(withLossy);
+        }
+
+        assertThat(ran).containsExactly("take", "frame", "flood", "many takes", "put");
+    }
+
+    @Test
+    void itsStreamIsNotHeldBackByThatFlood() {
+        PortName plain = new PortName("lossy", "in");
+        IntStream.range(0, 8).forEach(_ -> inbox.addRequest(plain, 4 << 20, _ -> {}));
+        inbox.addRequest(port("lossy"), 0, _ -> {});
+
+        inbox.runBatch(withLossy);
+
+        assertThat(inbox.behind(plain)).isTrue();
+        assertThat(inbox.behind(port("lossy"))).isFalse();
+    }
+
+    @Test
+    void aPortKeepsItsOrderThoughAChangeMakesItAReason() {
+        Stream.of("first", "second").forEach(name -> inbox.addRequest(port("lossy"), 4 << 20, note(name)));
+        inbox.runBatch(engine);
+        inbox.addRequest(port("lossy"), 0, note("close"));
+        while (!inbox.isEmpty()) {
+            inbox.runBatch(withLossy);
+        }
+
+        assertThat(ran).containsExactly("first", "second", "close");
+    }
+
+    private static PortName port(String connector) {
+        return new PortName(connector, "out");
     }
 
     private Consumer<Engine> note(String name) {

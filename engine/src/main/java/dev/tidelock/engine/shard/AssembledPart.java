@@ -2,7 +2,6 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +48,6 @@ final class AssembledPart {
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
     private final List<OwnEnd> ends = new ArrayList<>();
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
-    private final Supplier<Boolean> hasReasons =
-            Suppliers.memoize(() -> ports.values().stream().anyMatch(PortEnd::canBeReason));
     private final Buffers buffers;
 
     AssembledPart(LivePart live, Quarters quarters) {
@@ -136,10 +132,6 @@ final class AssembledPart {
 
     boolean saveRequestsAt(Set<String> names) {
         return ports.values().stream().allMatch(port -> port.saveForSuccessor(names.contains(port.definition.name())));
-    }
-
-    boolean canBeReason() {
-        return hasReasons.get();
     }
 
     void searchAgain() {

@@ -123,8 +123,8 @@ final class Leader implements Engine {
     }
 
     @Override
-    public boolean canBeReason(String connector) {
-        return parts.canBeReason(connector);
+    public boolean canBeReason(String connector, String port) {
+        return parts.canBeReason(connector, port);
     }
 
     @Override

@@ -222,8 +222,10 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         });
     }
 
-    boolean canBeReason(String connector) {
-        return byConnector.getOrDefault(connector, List.of()).stream().anyMatch(AssembledPart::canBeReason);
+    boolean canBeReason(String connector, String port) {
+        return byConnector.getOrDefault(connector, List.of()).stream()
+                .map(part -> part.port(port))
+                .anyMatch(end -> end != null && end.canBeReason());
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.PortName;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardSession {
     private final Ports ports;
     private final PortClient client;
+    private final PortName port;
     private final Route route;
     private final int shard;
     private final Leadership leadership;
@@ -47,6 +49,7 @@ public final class ShardSession {
             Consumer<Response> listener) {
         this.ports = ports;
         this.client = client;
+        this.port = new PortName(client.connector(), client.port());
         this.route = route;
         this.shard = route.shard();
         this.leadership = leadership;
@@ -79,7 +82,7 @@ public final class ShardSession {
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
         leadership.submit(
-                client.connector(),
+                port,
                 0,
                 engine -> session = keeper == null
                         ? engine.open(client.connector(), client.port(), client.client(), opening, answers)
@@ -106,7 +109,7 @@ public final class ShardSession {
 
     private void submit(Batch batch, Consumer<Session> work) {
         long arrivedNanos = System.nanoTime();
-        leadership.submit(client.connector(), batch.bytes(), _ -> {
+        leadership.submit(port, batch.bytes(), _ -> {
             if (session != null && !answers.hasFailed()) {
                 answers.expect(batch, arrivedNanos);
                 work.accept(session);
@@ -122,17 +125,16 @@ public final class ShardSession {
     }
 
     public boolean shardIsBehind() {
-        return leadership.behind(client.connector());
+        return leadership.behind(port);
     }
 
     public boolean shardIsFull() {
-        return leadership.full(client.connector());
+        return leadership.full(port);
     }
 
     /** Runs {@code action} once the shard has taken in all that was submitted here, and has room for more. */
     public void whenDrained(Runnable action) {
-        leadership.submit(
-                client.connector(), 0, _ -> leadership.whenRoom(client.connector(), () -> thread.execute(action)));
+        leadership.submit(port, 0, _ -> leadership.whenRoom(port, () -> thread.execute(action)));
     }
 
     /** The client has closed its connection, which withdraws its operations. The listener hears nothing more. */
@@ -152,7 +154,7 @@ public final class ShardSession {
         closed = true;
         stopWatchingTerm.run();
         stopWatchingSuccessors.run();
-        leadership.submit(client.connector(), 0, _ -> {
+        leadership.submit(port, 0, _ -> {
             if (session != null && !answers.hasFailed()) {
                 how.accept(session);
             }
